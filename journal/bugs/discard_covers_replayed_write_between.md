@@ -10,4 +10,4 @@
 
 **Limit.** The fleet keeps the spans for good, so a discard that would need over 256 still takes one for each origin.
 
-**Test.** `a_discard_leaves_out_a_replayed_write_between_two_skipped_ones`.
+**Test.** `a_discard_leaves_out_a_replayed_write_between_two_skipped_ones`. `known_issue_that_a_discard_of_over_256_spans_covers_the_replayed_writes_between_them` shows the limit.

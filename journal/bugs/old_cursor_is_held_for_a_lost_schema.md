@@ -8,6 +8,6 @@
 
 **Fix.** A node that knows all of a cursor's origins gives it that time.
 
-**What remains.** A cursor that covered the lost run before any upgraded node could complete it is still held. Nothing in it tells a lost run from one that has yet to arrive.
+**What remains.** A cursor that covered the lost run before any upgraded node could complete it is still held. If that run changed no schema, the feed goes on with no `gap`. Nothing in the cursor tells a lost run from one that has yet to arrive.
 
-**Test.** `a_cursor_that_began_on_0_4_0_meets_that_gap_too`. It fails without the fix.
+**Test.** `a_cursor_that_began_on_0_4_0_meets_that_gap_too`. It fails without the fix. `known_issue_that_a_cursor_of_0_4_0_which_already_covers_a_lost_run_meets_no_gap` shows what remains.

@@ -16,4 +16,4 @@
 
 **Limit.** If the history is lost, and the log lacks some of that origin's transactions since the undo or its disk may have been rolled back, nothing shows which row it had. The row is then kept and listed, since deleting it could lose a confirmed edit.
 
-**Tests.** `a_repeat_deletes_a_row_again_whose_old_copy_another_absent_member_updated_later` and `a_repeat_keeps_and_lists_a_deleted_row_that_was_edited_after_it_came_back`. `a_repeat_deletes_a_row_again_whose_updater_has_lost_its_history` needs the log.
+**Tests.** `a_repeat_deletes_a_row_again_whose_old_copy_another_absent_member_updated_later` and `a_repeat_keeps_and_lists_a_deleted_row_that_was_edited_after_it_came_back`. `a_repeat_deletes_a_row_again_whose_updater_has_lost_its_history` needs the log. `known_issue_that_a_repeat_keeps_a_deleted_row_if_neither_history_nor_log_has_its_update` shows the limit. There the log is cut past the undo, so the repeat lists nothing, and fails with `unknown_outcome`.

@@ -8,6 +8,6 @@
 
 **Fix.** If the log has a schema change that the fleet never made, the salvage goes by the old file's catalog, and matches by names. If that catalog is lost, no write fits.
 
-**What remains,** by reading. The fleet's schema is still used if that change has left the log, or if a power cut took it from the file.
+**What remains.** The fleet's schema is still used if that change has left the log, or if a power cut took it from the file.
 
-**Test.** `a_forks_salvaged_writes_do_not_go_to_the_table_that_has_their_id`.
+**Test.** `a_forks_salvaged_writes_do_not_go_to_the_table_that_has_their_id`. `known_issue_that_a_forks_salvaged_write_goes_astray_if_the_log_lacks_its_schema_change` shows the first remaining case, by damaging that change's record. We know the second only by reading.

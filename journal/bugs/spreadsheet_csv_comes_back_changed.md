@@ -16,4 +16,4 @@
 
 **Another case,** found by reading. A blob in a column of numbers made `import` take the file for another program's, and keep every `'`. It now knows both spellings of a blob there.
 
-**Tests.** `csv_for_spreadsheets_comes_back_the_same_or_is_refused`, `a_formula_in_quotes_keeps_its_mark_only_on_request` and `a_blob_among_numbers_does_not_hide_a_marked_formula`. They ask for a refusal, where the known issues' tests that they replace asked for the formula to come back.
+**Tests.** `csv_for_spreadsheets_comes_back_the_same_or_is_refused`, `a_formula_in_quotes_keeps_its_mark_only_on_request` and `a_blob_among_numbers_does_not_hide_a_marked_formula`. They ask for a refusal, where the known issues' tests that they replace asked for the formula to come back. `known_issue_that_a_formula_in_quotes_keeps_its_mark_if_an_earlier_release_exported_it` shows what remains.

@@ -224,3 +224,36 @@ impl FromStr for Cursor {
         read().ok_or_else(|| ApiError::new(Code::BadRequest, error))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meshrow_core::author::Author;
+    use meshrow_core::control::{Decree, MemberInfo};
+    use meshrow_core::ids::MemberId;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it is held")]
+    fn known_issue_that_a_cursor_of_0_4_0_which_already_covers_a_lost_run_meets_no_gap() {
+        let (mut author, mut kept) = (Author::new(OriginId(1)), FleetState::default());
+        let (name, region, http) = Default::default();
+        let info = MemberInfo { name, region, address: ([127, 0, 0, 1], 1).into(), http };
+        kept.apply(&author.clone().found(1, FleetId(1), MemberId(1), info));
+        // The consumer passes a schema change of a run that this side never hears of.
+        let mut cursor = Cursor::at(&kept);
+        cursor.versions.insert(OriginId(2), 2);
+        cursor.schema_number += 1;
+        for time in [5, 10, 15] {
+            kept.apply(&author.control(&kept, time, Control::Report(kept.report())).unwrap());
+        }
+        let seal = kept.next_seal().unwrap();
+        let seal = Control::Decree { number: kept.decree_number() + 1, decree: Decree::Seal(seal) };
+        kept.apply(&author.control(&kept, 20, seal).unwrap());
+        assert_eq!(cursor.goal(&kept).err(), Some(Gap::Stranded));
+
+        let mut old = Cursor { begun_by: None, ..cursor };
+        old.complete(&kept);
+        assert_eq!(old.goal(&kept).err(), Some(Gap::Stranded), "it is held");
+    }
+}

@@ -339,6 +339,16 @@ fn a_blob_among_numbers_does_not_hide_a_marked_formula() {
 }
 
 #[test]
+#[should_panic(expected = "it kept its mark")]
+fn known_issue_that_a_formula_in_quotes_keeps_its_mark_if_an_earlier_release_exported_it() {
+    // What `--format csv` of 0.4.0 prints for the text `@a,b`.
+    match Shop::open().import_into("", "t.csv", "id,v\n1,\"'@a,b\"\n") {
+        Ok(values) => assert_eq!(values, ["'@a,b'"], "it kept its mark"),
+        Err(refusal) => assert!(refusal.contains("--convert"), "{refusal}"),
+    }
+}
+
+#[test]
 fn a_formula_in_quotes_keeps_its_mark_only_on_request() {
     let shop = Shop::open();
     for text in ["@a,b", "=f(\"a\")", "-a;b", "+a\r\nb", "\t=1"] {

@@ -378,7 +378,11 @@ fn a_plain_replay_skips_an_insert_that_had_lost_to_a_stranded_delete() {
 /// Stops n2, and changes the first letter of each such text in its file.
 fn spoil(fleet: &TestFleet, text: &[u8]) {
     fleet.stop("n2").unwrap();
-    let path = fleet.node("n2").unwrap().dir.join("data.db");
+    flip(fleet, "data.db", text);
+}
+
+fn flip(fleet: &TestFleet, file: &str, text: &[u8]) {
+    let path = fleet.node("n2").unwrap().dir.join(file);
     let mut bytes = fs::read(&path).unwrap();
     while let Some(at) = bytes.windows(text.len()).position(|it| it == text) {
         bytes[at] ^= 2;
@@ -401,8 +405,8 @@ fn a_forced_replay_from_a_damaged_file_heeds_checks() {
     assert_skipped(&node, true, "CHECK");
 }
 
-#[test]
-fn a_forks_salvaged_writes_do_not_go_to_the_table_that_has_their_id() {
+/// Each side has made a table, and n2 has written to its own. It is stopped, and its file damaged.
+fn with_a_damaged_fork() -> TestFleet {
     let fleet = with_n2_cut_off();
     let (peer, node) = (fleet.n(0), fleet.n(2));
     eventually("n2 has used force", || {
@@ -413,6 +417,26 @@ fn a_forks_salvaged_writes_do_not_go_to_the_table_that_has_their_id() {
     peer.migrate("CREATE TABLE routes (id INTEGER PRIMARY KEY, port)").ok();
     eventually("n2 is retired", || peer.post("/v1/members/n2/retire?force=true", "").status == 200);
     spoil(&fleet, b"a bit flips here");
+    fleet
+}
+
+#[test]
+#[should_panic(expected = "it went to the fleet's table")]
+fn known_issue_that_a_forks_salvaged_write_goes_astray_if_the_log_lacks_its_schema_change() {
+    let fleet = with_a_damaged_fork();
+    flip(&fleet, "log/0000000000000000.log", b"scratch");
+    let node = fleet.n(2);
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    eventually("it has salvaged", || node.status()["stranded"].as_u64() > Some(0));
+    node.await_health();
+    eventually("it replays", || node.post("/v1/stranded/replay?force=true", "").status == 200);
+    assert_eq!(node.rows("SELECT * FROM routes"), json!([]), "it went to the fleet's table");
+}
+
+#[test]
+fn a_forks_salvaged_writes_do_not_go_to_the_table_that_has_their_id() {
+    let fleet = with_a_damaged_fork();
+    let node = fleet.n(2);
     // Or the node would build its file again from the log.
     let log = fleet.node("n2").unwrap().dir.join("log/0000000000000000.log");
     let log = fs::File::options().write(true).open(log).unwrap();

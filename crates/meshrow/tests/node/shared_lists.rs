@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_json::json;
 
 use crate::damage::write_until_both_logs_are_cut;
-use crate::harness::{TestFleet, await_reports, eventually};
+use crate::harness::{TestFleet, await_reports, eventually, numbers};
 use crate::stranded::{assert_skipped, with_n2_cut_off};
 
 const INSERT: &str = "INSERT INTO items VALUES (1, 'first'), (2, 'first')";
@@ -234,6 +234,33 @@ fn a_discard_leaves_out_a_replayed_write_between_two_skipped_ones() {
     assert_eq!(mate.post("/v1/stranded/discard", "").ok()["transactions"], 2);
     author.post("/v1/stranded/replay", "").ok();
     author.write_keyed("key", "", INSERT).ok();
+}
+
+#[test]
+#[should_panic(expected = "the replayed write counts as discarded")]
+fn known_issue_that_a_discard_of_over_256_spans_covers_the_replayed_writes_between_them() {
+    let fleet = TestFleet::up(5, 1);
+    let (mate, author) = (fleet.n(2), fleet.n(3));
+    fleet.converge();
+    fleet.partition("n2,n3").unwrap();
+    let insert = |id| {
+        author.write_keyed(&format!("key{id}"), "", &format!("INSERT INTO items VALUES ({id}, 0)"))
+    };
+    (1..513).for_each(|id| drop(insert(id).ok()));
+    mate.rows_after(&insert(513).token(), "SELECT 1");
+    fleet
+        .n(0)
+        .write(&format!("{} INSERT INTO items SELECT 2 * i - 1, 1 FROM n", numbers(257)))
+        .ok();
+    strand(&fleet, [513, 513]);
+    eventually("it replays", || mate.post("/v1/stranded/replay", "").status == 200);
+    assert_eq!(mate.post("/v1/stranded/discard", "").ok()["transactions"], 257);
+    eventually("the author has the discard", || {
+        author.get("/v1/stranded").ok()["transactions"].as_array().unwrap().len() <= 256
+    });
+    eventually("it replays", || author.post("/v1/stranded/replay", "").status == 200);
+    let retry = insert(2);
+    assert_eq!(retry.status, 200, "the replayed write counts as discarded: {}", retry.body);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
 use super::{assert_prints, command, history, repeat, stamp, undo};
+use crate::damage::write_until_the_log_is_cut;
 use crate::grants::{As, TAIL};
 use crate::harness::{Http, ITEMS, TestFleet, eventually};
 use crate::process::Process;
@@ -264,15 +265,33 @@ fn a_repeat_deletes_a_row_again_whose_old_copy_another_absent_member_updated_lat
 
 #[test]
 fn a_repeat_deletes_a_row_again_whose_updater_has_lost_its_history() {
-    repeat_after_a_delete_and_an_update(|fleet| {
-        fleet.stop("n2").unwrap();
-        fs::remove_dir_all(fleet.node("n2").unwrap().dir.join("history")).unwrap();
-        fleet.start("n2").unwrap();
-    });
+    repeat_after_a_delete_and_an_update(lose_history_of_n2);
 }
 
-/// While cut off, n1 deletes a row and n2 updates it. `meanwhile` runs between their return and the repeat.
-fn repeat_after_a_delete_and_an_update(meanwhile: fn(&TestFleet)) {
+#[test]
+#[should_panic(expected = "the row stays revived")]
+fn known_issue_that_a_repeat_keeps_a_deleted_row_if_neither_history_nor_log_has_its_update() {
+    let (fleet, token) = with_an_undo_beside_a_delete_and_an_update();
+    let node = fleet.n(0);
+    lose_history_of_n2(&fleet);
+    write_until_the_log_is_cut(&node, &fleet.node("n0").unwrap().dir);
+    fleet.converge();
+    eventually("the members have answered", || {
+        let reply = undo(&node, &token);
+        reply.body.contains("some writes since then are not known")
+            || reply.status == 200 && reply.ok()["unasked"] == json!([])
+    });
+    assert_eq!(node.rows("SELECT * FROM items WHERE id = 1"), json!([]), "the row stays revived");
+}
+
+fn lose_history_of_n2(fleet: &TestFleet) {
+    fleet.stop("n2").unwrap();
+    fs::remove_dir_all(fleet.node("n2").unwrap().dir.join("history")).unwrap();
+    fleet.start("n2").unwrap();
+}
+
+/// While cut off, n1 deletes a row and n2 updates it. Also gives the token of the delete that n0 undid.
+fn with_an_undo_beside_a_delete_and_an_update() -> (TestFleet, String) {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(0);
     node.write("INSERT INTO items VALUES (1, 'old')").ok();
@@ -284,6 +303,13 @@ fn repeat_after_a_delete_and_an_update(meanwhile: fn(&TestFleet)) {
     fleet.n(2).write("UPDATE items SET value = 'edited'").ok();
     fleet.heal().unwrap();
     fleet.converge();
+    (fleet, token)
+}
+
+/// `meanwhile` runs between the members' return and the repeat.
+fn repeat_after_a_delete_and_an_update(meanwhile: fn(&TestFleet)) {
+    let (fleet, token) = with_an_undo_beside_a_delete_and_an_update();
+    let node = fleet.n(0);
     meanwhile(&fleet);
     repeat(&node, &token, 0);
     assert_eq!(node.rows("SELECT * FROM items"), json!([]), "the row stays revived");

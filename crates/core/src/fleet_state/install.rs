@@ -75,7 +75,9 @@ impl FleetState {
             return Install::Refuse(why);
         }
         let missed_a_seal = donor.prune_point() < self.prune_point();
-        if missed_a_seal && (!changes || donor.is_left_out_by(self)) {
+        // An expelled node merges nothing, and may hold the only copy of that seal.
+        let may_drop_seal = || expelled && self.has_sealed_only_writes_of(donor);
+        if missed_a_seal && (!changes || donor.is_left_out_by(self)) && !may_drop_seal() {
             return Install::Refuse("the donor may lack deletes whose markers are gone here");
         }
         if !(expelled || self.is_retired(me) || self.closed_out || self.is_left_out_by(donor)) {
@@ -91,6 +93,12 @@ impl FleetState {
             return Install::Refuse("the donor lacks decrees that this node knows");
         }
         Install::Replace
+    }
+
+    /// Whether the donor holds every row change that this node's seals cover.
+    fn has_sealed_only_writes_of(&self, donor: &Self) -> bool {
+        self.decreed.forgotten <= donor.prune_point()
+            && donor.holds_writes_of(self, self.prune_point())
     }
 
     /// What the fleet state of a donor that has not forked says that cannot be so. Only damage or a

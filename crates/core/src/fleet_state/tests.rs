@@ -228,6 +228,20 @@ fn a_retired_members_write_survives_if_any_member_holds_it_and_is_left_out_other
 }
 
 #[test]
+fn an_expelled_node_gives_up_a_seal_only_for_a_donor_that_holds_all_the_writes_under_it() {
+    let mut nodes = fleet::<3>();
+    let stale = nodes[1].fleet_state.clone();
+    nodes[2].write(&[]);
+    report(&mut nodes, 4);
+    let unsealed = nodes[1].fleet_state.clone();
+    seal(&mut nodes);
+    let plan = |donor, expelled| nodes[0].fleet_state.plan_install(donor, nodes[0].id, expelled);
+    assert_eq!(plan(&unsealed, true), Install::Replace);
+    assert!(matches!(plan(&unsealed, false), Install::Refuse(_)));
+    assert!(matches!(plan(&stale, true), Install::Refuse(_)));
+}
+
+#[test]
 fn a_node_does_not_publish_a_seal_that_would_close_it_out() {
     let [a, b] = fleet();
     let mut original = b.clone();

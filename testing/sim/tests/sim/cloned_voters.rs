@@ -1,12 +1,12 @@
 //! Two copies of one voter's disk, each in reach of a different part of the fleet.
 
 use meshrow_core::engine::State;
-use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_core::ids::SECOND;
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::Upsert;
-use meshrow_sim::world::{Restore, World};
+use meshrow_sim::world::{Restore, Settings, World};
 
-use crate::stage::{Outcome, Stage, play};
+use crate::stage::{Outcome, Stage, play, play_with};
 
 fn passes_a_schema_change(world: &mut World, host: Host) -> Outcome<bool> {
     let request = world.change_schema(host);
@@ -96,34 +96,34 @@ fn an_original_that_knows_decrees_which_force_overruled_gives_way_to_its_clone()
 
 /// The other voters cannot pass that seal again, since one has booted and waits for this one's votes.
 #[test]
-#[should_panic(expected = "not yet replaced")]
-fn known_issue_an_expelled_voter_that_alone_holds_a_seal_gets_a_snapshot() {
-    play(3, |world| {
+fn an_expelled_voter_that_alone_holds_a_seal_gets_a_snapshot() {
+    play_with(3, &Settings { trusts_images: false, ..Settings::default() }, |world| {
         world.run(20 * SECOND)?;
         world.commit(0, Upsert(1, 7))?;
         let sealed = |world: &World, host| world.disk(host).fleet_state.prune_point();
-        let (before, mut image) = (sealed(world, 0), world.disk(0).clone());
-        while sealed(world, 0) == before {
-            assert!(world.now() < 90 * SECOND, "no seal came");
-            image = world.disk(0).clone();
-            world.run(MILLI / 20)?;
-        }
-        let cut = world.isolate(&[0]);
-        let write = world.commit(0, Upsert(2, 7))?;
-        let original = world.destroy(0).unwrap();
+        let before = sealed(world, 0);
+        let images = [0, 1, 2].map(|host| world.disk(host).clone());
+        let sealer = |world: &World| world.hosts().find(|host| sealed(world, *host) > before);
+        world.just_until(|world| sealer(world).is_some())?;
+        let author = sealer(world).unwrap();
+        let (booted, other) = ((author + 1) % 3, (author + 2) % 3);
+        let cut = world.isolate(&[author]);
+        let write = world.commit(author, Upsert(2, 7))?;
+        let original = world.destroy(author).unwrap();
         world.network.heal(cut);
-        world.crash(1);
-        world.restore(0, image, Restore::Undetected);
-        world.start(0)?;
-        world.destroy(0);
-        world.restore(0, original, Restore::Undetected);
-        world.boot(0);
-        world.just_until(|world| world.state(0) == Some(State::Expelled))?;
-        assert!(sealed(world, 0) > sealed(world, 1).max(sealed(world, 2)));
-        world.boot(1);
-        world.until("replaced", |world| world.disk(0).stranded.contains(&write))?;
+        world.restore(author, images[author].clone(), Restore::Undetected);
+        world.boot(author);
+        world.just_until(|world| world.answers(author))?;
+        world.crash(booted);
+        world.destroy(author);
+        world.restore(author, original, Restore::Undetected);
+        world.boot(author);
+        world.just_until(|world| world.state(author) == Some(State::Expelled))?;
+        assert!(sealed(world, author) > sealed(world, booted).max(sealed(world, other)));
+        world.boot(booted);
+        world.until("replaced", |world| world.disk(author).stranded.contains(&write))?;
         world.converge()?;
-        world.must_change_schema(2)
+        world.must_change_schema(other)
     });
 }
 

@@ -12,6 +12,7 @@
 mod accusation;
 mod download;
 mod fetch;
+mod kept_side;
 mod message;
 mod pacer;
 mod places;
@@ -27,6 +28,7 @@ use bytes::Bytes;
 use self::accusation::Accusation;
 use self::fetch::{Fetch, REPEAT_ASK};
 pub use self::fetch::{Partial, Progress};
+use self::kept_side::{KeptSide, STAND_INS};
 pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence, Route};
 use self::pacer::Pacer;
 use self::source::Source;
@@ -144,6 +146,7 @@ pub struct Transfer {
     /// A donor that the last search waited for in vain.
     stuck: Option<Address>,
     accusation: Option<Accusation>,
+    kept_side: KeptSide,
     /// As of the last search.
     neighbours: Vec<Address>,
     pacer: Pacer,
@@ -168,6 +171,7 @@ impl Transfer {
             changes_failed: false,
             stuck: None,
             accusation: None,
+            kept_side: KeptSide::default(),
             neighbours: Vec::new(),
             pacer: Pacer::new(budget),
             rng: fastrand::Rng::with_seed(seed),
@@ -207,12 +211,16 @@ impl Transfer {
     pub fn start(
         &mut self,
         now: Micros,
-        donors: Vec<Address>,
+        mut donors: Vec<Address>,
         site: Site,
         expelled: bool,
         held: &FleetState,
     ) {
         self.neighbours.clone_from(&site.neighbours);
+        self.kept_side.set_order(site.gives_way_to);
+        let is_new = |it: &Address| *it != site.address && !donors.contains(it);
+        let stand_ins = self.kept_side.addresses().filter(is_new);
+        donors.extend(self.rng.choose_multiple(stand_ins, STAND_INS));
         let takes_any = expelled || held.is_empty();
         let who = self.avoid.filter(|_| held.has_format_4()).map_or(Message::Who, Message::WhoElse);
         let mut fetch = Fetch::new(now, donors, site, expelled, takes_any, &who, &mut self.out);
@@ -382,13 +390,17 @@ impl Transfer {
     fn on_offer(&mut self, now: Micros, from: Address, offer: Box<Manifest>, held: &FleetState) {
         let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.is_asking(from)) else { return };
         // The node may have stepped down since the fetch began.
-        let is_overruled = offer.fleet_state.is_retired(self.me)
+        let may_be_kept = self.kept_side.on_offer(&offer) && offer.fleet_state.is_retired(self.me);
+        let is_overruled = may_be_kept
             && fetch.site.gives_way_to.is_some_and(|it| offer.fleet_state.member(it).is_some());
         let expelled = fetch.expelled || self.state == State::Expelled || is_overruled;
         let plan = offer.plan(held, self.me, expelled);
         let is_forked = held.has_forked(&offer.fleet_state);
         // The member that gave the order may have left its side since.
-        let is_ordered_side = is_overruled || is_forked && offer.fleet_state.is_retired(self.me);
+        let is_ordered_side = is_overruled || is_forked && may_be_kept;
+        if is_overruled {
+            self.kept_side.remember(&offer);
+        }
         if plan != Install::Replace {
             self.accusation.iter_mut().for_each(|it| it.on_dissent(now, offer.owner));
         }

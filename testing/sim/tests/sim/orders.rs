@@ -1,6 +1,7 @@
 //! An order to give way in a fork, whose giver is lost while it is being obeyed.
 
 use meshrow_core::engine::State;
+use meshrow_core::ids::SECOND;
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::Upsert;
 use meshrow_sim::world::World;
@@ -29,8 +30,7 @@ fn order_and_vanish(world: &mut World) -> Outcome {
 
 /// In the second history the kept side retires that node, and gets far ahead, before they meet again.
 #[test]
-#[should_panic(expected = "not yet back")]
-fn known_issue_a_member_joins_the_kept_side_though_the_node_that_ordered_it_is_lost() {
+fn a_member_joins_the_kept_side_though_the_node_that_ordered_it_is_lost() {
     for is_late in [false, true] {
         play(5, |world| {
             let lost = world.disk(0).member;
@@ -51,4 +51,38 @@ fn known_issue_a_member_joins_the_kept_side_though_the_node_that_ordered_it_is_l
             if is_late { Ok(()) } else { world.must_retire(1, lost) }
         });
     }
+}
+
+#[test]
+fn a_member_whose_side_has_retired_nobody_finds_the_kept_side_too() {
+    play(5, |world| {
+        let lost = world.disk(0).member;
+        world.isolate(&[4]);
+        let request = world.force(4);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        world.must_change_schema(0)?;
+        order_and_vanish(world)?;
+        world.until("back", |world| world.answers(4))?;
+        assert_eq!(world.disk(4).schema, world.disk(1).schema);
+        world.must_retire(1, lost)
+    });
+}
+
+#[test]
+fn a_member_that_has_lost_the_node_that_ordered_it_joins_no_third_side() {
+    play(7, |world| {
+        world.run(20 * SECOND)?;
+        let [lost, third, ordered] = [0, 3, 4].map(|host| world.disk(host).member);
+        fork_off(world, 3)?;
+        fork_off(world, 4)?;
+        world.must_change_schema(0)?;
+        order_and_vanish(world)?;
+        let cut = world.isolate(&[3, 4]);
+        world.run(60 * SECOND)?;
+        assert_eq!(world.disk(4).member, ordered);
+        world.network.heal(cut);
+        world.until("back", |world| world.answers(4))?;
+        assert_eq!(world.disk(4).schema, world.disk(1).schema);
+        [lost, third].into_iter().try_for_each(|member| world.must_retire(1, member))
+    });
 }

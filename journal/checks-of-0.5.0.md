@@ -137,8 +137,10 @@ Their traces showed these causes:
 | 4094000037, 4094000659, 4094001059 | Every voter that held a decree was rolled back, so the fleet [forgot it](bugs/confirmed_schema_change_forgotten.md) | A known limit |
 | 4094000477 | One disk of a pair was replaced, and only a clone that had never been started held its last writes | No node can know of that clone |
 
-As those fixes landed, 15,100 new seeds ran, and 9,147 of them stayed inside the model. One of those failed, as it did before the fixes, and **is open**.
-In 103000935 a node that was cast out got no snapshot in 30 s. It holds a seal that both donors lack, and by our reading it refuses them for that.
+As those fixes landed, 15,100 new seeds ran, and 9,147 of them stayed inside the model. One of those failed, as it did before the fixes.
+In 103000935 [an expelled node got no snapshot](bugs/expelled_node_with_a_seal_gets_no_snapshot.md). That is fixed.
+With that fix, 2,000 more seeds ran, and 1,361 stayed inside the model. One failed, as it does without the fix, and **is open**.
+In 2104000055 a voter boots during a partition, and answers without a write that the simulator takes most voters to hold. Another voter has several clones there, on both sides, and we have not settled whether the node or the simulator counts them wrongly.
 
 Ten of the 5,953 beyond the model failed:
 

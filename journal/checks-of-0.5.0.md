@@ -139,8 +139,8 @@ Their traces showed these causes:
 
 As those fixes landed, 15,100 new seeds ran, and 9,147 of them stayed inside the model. One of those failed, as it did before the fixes.
 In 103000935 [an expelled node got no snapshot](bugs/expelled_node_with_a_seal_gets_no_snapshot.md). That is fixed.
-With that fix, 2,000 more seeds ran, and 1,361 stayed inside the model. One failed, as it does without the fix, and **is open**.
-In 2104000055 a voter boots during a partition, and answers without a write that the simulator takes most voters to hold. Another voter has several clones there, on both sides, and we have not settled whether the node or the simulator counts them wrongly.
+With that fix, 2,000 more seeds ran, and 1,361 stayed inside the model. One failed, as it does without the fix, through a mistake in the simulator's check that is still there.
+In 2104000055 a booted voter answers without a write that only two of seven voters hold. The check counts a waiting clone as a third holder, since it no longer takes a disk for a clone once that has followed its member's move.
 
 Ten of the 5,953 beyond the model failed:
 

@@ -286,6 +286,23 @@ fn use_keys_beyond_the_share(fleet: &TestFleet) {
 }
 
 #[test]
+#[should_panic(expected = "cannot tell a new key")]
+fn known_issue_a_copy_of_a_peer_refuses_new_keys_if_the_fleet_has_dropped_some_of_its_name() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.n(2).write_keyed("own", "strict=true&timeout=90", INSERT).ok();
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
+    use_keys_beyond_the_share(&fleet);
+    fleet.n(1).write_keyed("donor", "strict=true&timeout=90", RAISE).ok();
+    fleet.stop("n2").and_then(|_| fleet.stop("n1")).unwrap();
+    fs::remove_dir_all(dir(&fleet, "n2")).unwrap();
+    run("cp", "-aT", &dir(&fleet, "n1"), &dir(&fleet, "n2"));
+    fleet.start("n1").and_then(|_| fleet.start("n2")).unwrap();
+    fleet.n(2).await_health();
+    let reply = fleet.n(2).write_keyed("new", "", RAISE);
+    assert_eq!(reply.status, 200, "{}", reply.body);
+}
+
+#[test]
 fn a_damaged_node_refuses_unknown_keys_if_the_fleet_has_dropped_some_of_its_own() {
     let fleet = repeat_after_damage(use_keys_beyond_the_share);
     fleet.n(2).write_keyed("new", "", RAISE).refused(409, "conflict", "cannot tell a new key");

@@ -5,9 +5,9 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use super::{repeat, stamp, undo};
+use super::{history, repeat, stamp, undo};
 use crate::damage::write_until_both_logs_are_cut;
-use crate::harness::{Http, TestFleet};
+use crate::harness::{Http, Reply, TestFleet, eventually};
 
 /// What may happen to a row in each step of a history. `d` deletes it, `i` inserts it, `s` inserts it with
 /// one of its first values, `v` and `w` update those columns, and `k` writes the value that `w` has.
@@ -136,4 +136,70 @@ fn a_repeat_puts_back_an_edit_of_an_unchanged_cell_that_lost_to_an_ignored_mista
     fleet.heal().unwrap();
     repeat(&node, &first, 0);
     assert_eq!(node.rows("SELECT value FROM items"), json!([[50], [50]]));
+}
+
+#[test]
+fn a_repeat_spares_the_later_writes_of_a_member_that_is_down() {
+    let fleet = TestFleet::up(3, 1);
+    let [node, peer, editor] = [0, 1, 2].map(|index| fleet.n(index));
+    node.write("INSERT INTO items VALUES (1, 'old'), (2, 'old'), (3, 'old'), (4, 'off')").ok();
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    editor.write("UPDATE items SET value = 'edited' WHERE id <> 3").ok();
+    let bad = json!(["DELETE FROM items WHERE id IN (1, 3)", "UPDATE items SET value = 'off'"]);
+    let token = stamp(node.post("/v1/transactions", bad));
+    peer.rows_after(&token, "SELECT 1");
+    peer.write("INSERT INTO items VALUES (1, 'new')").ok();
+    peer.write("DELETE FROM items WHERE id = 1").ok();
+    node.rows_after(&peer.write("UPDATE items SET value = 'off' WHERE id = 2").token(), "SELECT 1");
+    undo(&node, &token).ok();
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
+    fleet.heal().unwrap();
+    fleet.converge();
+    fleet.stop("n1").unwrap();
+    let notes = repeat(&node, &token, 1)["notes"].to_string();
+    let rows = || node.rows("SELECT * FROM items WHERE id > 0");
+    assert_eq!(rows(), json!([[2, "off"], [3, "old"], [4, "off"]]));
+    assert!(notes.contains("n1 cannot be asked"), "{notes}");
+    fleet.start("n1").unwrap();
+    repeat(&node, &token, 0);
+    assert_eq!(rows(), json!([[2, "off"], [3, "old"], [4, "edited"]]));
+}
+
+/// While n2 is cut off, it edits a row. n1 writes later, and leaves once the logs have moved on.
+fn repeat_after_a_writer_has_left() -> (TestFleet, Reply) {
+    let fleet = TestFleet::up(3, 1);
+    let [node, peer, editor] = [0, 1, 2].map(|index| fleet.n(index));
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    editor.write("UPDATE items SET value = 'edited'").ok();
+    let token = stamp(node.write("UPDATE items SET value = 'bad'"));
+    node.rows_after(&peer.write("INSERT INTO items VALUES (2, 'new')").token(), "SELECT 1");
+    undo(&node, &token).ok();
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
+    fleet.heal().unwrap();
+    fleet.converge();
+    eventually("n1 leaves", || peer.post("/v1/leave", "").status == 200);
+    eventually("the others answer", || history(&node, "limit=1")["unasked"] == json!([]));
+    let mut last = None;
+    eventually("no question is lost", || {
+        let body = &last.insert(undo(&node, &token)).body;
+        !body.contains("has stopped answering") && !body.contains("cannot be asked")
+    });
+    (fleet, last.unwrap())
+}
+
+#[test]
+fn a_repeat_that_needs_a_former_members_history_does_not_advise_another() {
+    let body = repeat_after_a_writer_has_left().1.body;
+    assert!(body.contains("token_expired") && body.contains("cannot be put back"), "{body}");
+}
+
+#[test]
+#[should_panic(expected = "the edit stays overwritten")]
+fn known_issue_that_a_repeat_puts_no_edit_back_once_a_later_writer_has_left() {
+    let (fleet, _) = repeat_after_a_writer_has_left();
+    let value = fleet.n(0).rows("SELECT value FROM items WHERE id = 1");
+    assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
 }

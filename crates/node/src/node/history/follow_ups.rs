@@ -53,8 +53,8 @@ impl Node {
         let mut links = Vec::new();
         match self.give_way(undo, (target, first, &mut links), cancelled, survey, caller).await {
             // A repeat can put back the edits of those who did not answer.
-            Ok(()) if !undo.unasked.is_empty() => return Ok(()),
-            Ok(()) => {}
+            Ok(knew_all) if !knew_all || !undo.unasked.is_empty() => return Ok(()),
+            Ok(_) => {}
             Err(error) => {
                 // History that is gone stays gone. But only a request that wrote nothing is refused.
                 let (code, advice) = match (error.code, &undo.token) {
@@ -93,7 +93,8 @@ impl Node {
         .await
     }
 
-    /// Checks the undo `first` and each of its follow-ups, which it adds to `links`.
+    /// Checks the undo `first` and each of its follow-ups, which it adds to `links`. Says whether it
+    /// could look up every write that it needed.
     async fn give_way(
         &self,
         undo: &mut Undo,
@@ -101,7 +102,7 @@ impl Node {
         cancelled: &[HlcTimestamp],
         mut survey: Survey,
         caller: &Caller,
-    ) -> Result<(), ApiError> {
+    ) -> Result<bool, ApiError> {
         let disk = self.0.disk.clone();
         let written = self.search_history(move |_| {
             let has_committed = |stamp| disk.with_fleet_state(|it| it.has_record_of(stamp));
@@ -116,8 +117,11 @@ impl Node {
         loop {
             let (undoing, held) = match links.get(checked) {
                 Some(_) => self.check_link((links, checked), cancelled, &mut survey).await?,
-                None if std::mem::replace(&mut has_sought_losers, true) => return Ok(()),
-                None => self.find_losers(undo, (target, links), cancelled, &survey).await?,
+                None if std::mem::replace(&mut has_sought_losers, true) => return Ok(true),
+                None => match self.find_losers(undo, (target, links), cancelled, &survey).await? {
+                    Some(found) => found,
+                    None => return Ok(false),
+                },
             };
             let (mut plan, lines) = self.plan_undo(undoing, 0, caller).await?;
             undo.left_rows += plan.left_rows;
@@ -153,17 +157,24 @@ impl Node {
     ) -> Result<(Undoing, Held), ApiError> {
         let link = links[checked];
         let holders = Vec::from_iter(survey.answered.iter().map(|it| it.0.clone()));
+        let absent = std::mem::take(&mut survey.history.unasked);
         *survey = self.catch_up_with(&holders, link.stamp, Some(link.stamp)).await?;
         if let Some(lost) = survey.history.unasked.first() {
             return Err(stopped_answering(lost));
         }
+        survey.history.unasked = absent;
         // The last link that wrote a cell answers for it, so only later links are rivals.
         let mut cancelled = cancelled.to_vec();
         cancelled.extend(links[..checked].iter().map(|it| it.stamp));
         let undoing = self.recall(link, links[checked + 1..].to_vec(), cancelled).await?;
         let (mut undoing, unknown, held) = self.find_rivals(undoing, survey).await?;
         if !unknown.is_empty() {
-            return Err(ApiError::new(Code::Conflict, survey.explain(&unknown)));
+            // Asking again cannot bring back the history of a member that has left.
+            let is_claimed = |origin| survey.answered.iter().any(|it| it.1.contains(&origin));
+            let is_gone = survey.history.unasked.is_empty()
+                && unknown.iter().any(|it| !is_claimed(it.origin));
+            let code = if is_gone { Code::TokenExpired } else { Code::Conflict };
+            return Err(ApiError::new(code, survey.explain(&unknown)));
         }
         self.settle_doubts(&mut undoing, survey).await?;
         let log = self.0.disk.log().ok_or_else(|| self.not_ready())?;
@@ -174,25 +185,28 @@ impl Node {
         Ok((undoing.await?, held))
     }
 
-    /// The same for what has lost to the `target` itself, where no link has written.
+    /// The same for what has lost to the `target` itself, where no link has written. It gives nothing
+    /// unless it can look up every write that bears on those rows.
     async fn find_losers(
         &self,
         undo: &mut Undo,
         (target, links): (&Entry, &[Link]),
         cancelled: &[HlcTimestamp],
         survey: &Survey,
-    ) -> Result<(Undoing, Held), ApiError> {
+    ) -> Result<Option<(Undoing, Held)>, ApiError> {
         let known = self.0.disk.history().unfinished_undo(target.stamp).ok_or_else(lost)?.held;
         let (entry, links) = (target.clone(), links.iter().map(|it| it.stamp).collect());
         let undoing = self
             .search_history(|schema| Undoing::new(entry, schema.clone(), Caller::unlimited(), &[]));
         let undoing = undoing.await?.for_losers(known, links, cancelled);
         let (undoing, unknown, held) = self.find_rivals(undoing, survey).await?;
-        // The undo knew these, or was forced past them. A refusal now would leave it unfinished for good.
+        // The undo may have spared rows for these very writes, and values alone do not show that.
         if !unknown.is_empty() {
-            undo.notes.push(survey.explain(&unknown));
+            let why = survey.explain(&unknown);
+            undo.notes.push(format!("no edit was put back where the undo wrote nothing: {why}"));
+            return Ok(None);
         }
-        Ok((undoing, held))
+        Ok(Some((undoing, held)))
     }
 
     /// Asks the members which of their updates were made to old copies of rows.

@@ -112,6 +112,9 @@ impl<'t> Cells<'t> {
             (Some(Ok(bytes)), kind) if kind != Some(Type::Text) && !field.is_quoted => Ok(bytes),
             _ => {
                 let value = self.of_text(text)?;
+                if is_text && matches!(value, Value::Real(real) if real.is_infinite()) {
+                    return self.doubt(&text.into(), value, "If it is text, import it from JSON");
+                }
                 let is_open = value.as_str().is_some() && self.affinity != Affinity::Text;
                 Ok(as_number(text).filter(|_| is_open && !is_text).unwrap_or(value))
             }

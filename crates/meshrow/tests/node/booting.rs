@@ -101,9 +101,9 @@ fn boot_an_image_that_lacks_a_peers_write() {
     let fleet = TestFleet::up(5, 1);
     await_voters(&fleet, 5);
     let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
-    fleet.partition("n2,n3").unwrap();
     // A transaction of its own after the image, even a seal, would give the image away.
     crate::catch_up::await_seal(&node);
+    fleet.partition("n2,n3").unwrap();
     std::thread::sleep(Duration::from_secs(8));
     take_image(&fleet, "n4", &image);
     fleet.n(0).write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").ok();

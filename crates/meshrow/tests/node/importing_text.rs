@@ -367,6 +367,19 @@ fn a_formula_in_quotes_keeps_its_mark_only_on_request() {
 }
 
 #[test]
+fn text_that_spells_an_infinity_becomes_one_only_on_request() {
+    let shop = Shop::open();
+    for text in ["inf", "-inf"] {
+        shop.create("id INTEGER PRIMARY KEY, v REAL");
+        shop.node.http.write(&format!("INSERT INTO t VALUES (1, '{text}'), (2, 0.5)")).ok();
+        assert!(shop.reload("raw-csv", &[]).expect_err(text).contains("--convert"));
+    }
+    shop.create("id INTEGER PRIMARY KEY, v REAL");
+    shop.node.http.write("INSERT INTO t VALUES (1, 9e999), (2, -9e999)").ok();
+    shop.reload("raw-csv", &[]).unwrap();
+}
+
+#[test]
 fn one_row_of_compact_json_is_not_taken_for_an_export() {
     let shop = Shop::open();
     let import =

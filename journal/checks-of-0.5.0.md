@@ -151,6 +151,8 @@ Ten of the 5,953 beyond the model failed:
 | 2103000479, 3103000208 | A stale answer, beside the clone of one of a pair, and beside a trusted clone |
 | 4102001036, 4103000384, 4103000046 | A node had yet to catch up by snapshot after 30 s. In the first two it seems to have waited for authors that were destroyed |
 
+On 1568fe9b, 2,300 more seeds ran, and all 1,569 inside the model passed. One beyond it failed, as it did before that commit, and is not traced: in 2117000027 a member was retired though nobody had asked.
+
 The test against plain SQLite passed 10,100 new seeds: 1,000 at first, 6,900 on 260fdf29 and 2,200 on ca072e17.
 
 ## What the fixes cost

@@ -6,6 +6,6 @@
 
 **Cause.** The export put the text in quotes, but the import ignored them in a column of numbers.
 
-**Fix.** A quoted infinity needs `--convert`, unless the file quotes every field.
+**Fix.** An export quotes every spelling of an infinity that is text. A quoted infinity needs `--convert`, unless the file quotes every field.
 
 **Test.** `text_that_spells_an_infinity_becomes_one_only_on_request`.

@@ -217,6 +217,7 @@ fn breaks_csv(text: &str) -> bool {
 pub fn needs_quotes(text: &str) -> bool {
     breaks_csv(text)
         || as_number(text).is_some()
+        || text.trim_ascii().parse().is_ok_and(f64::is_infinite)
         || text.strip_prefix('\'').is_some_and(is_formula)
         || text.trim_ascii().is_empty()
         || [r"\x", "x'", "X'"].iter().any(|start| text.starts_with(start))

@@ -369,7 +369,7 @@ fn a_formula_in_quotes_keeps_its_mark_only_on_request() {
 #[test]
 fn text_that_spells_an_infinity_becomes_one_only_on_request() {
     let shop = Shop::open();
-    for text in ["inf", "-inf"] {
+    for text in ["inf", "-inf", "Infinity", "+INF"] {
         shop.create("id INTEGER PRIMARY KEY, v REAL");
         shop.node.http.write(&format!("INSERT INTO t VALUES (1, '{text}'), (2, 0.5)")).ok();
         assert!(shop.reload("raw-csv", &[]).expect_err(text).contains("--convert"));

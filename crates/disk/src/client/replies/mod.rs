@@ -40,7 +40,7 @@ const REGAINED_PREFIX: &str = "meshrow-regained-";
 const UNJUDGED: &str = "this node's disk has lost idempotency keys that the fleet no longer remembers, \
     so it cannot tell a new key from one that it has used; look whether such a write is there, and \
     if not send it to another node. To mend this node, run `meshrow member leave` on it, and start it \
-    with an empty directory and a new name";
+    with an empty directory";
 
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS _meshrow_replies (

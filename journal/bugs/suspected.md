@@ -18,3 +18,5 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Delay | Beside two slow writes, a PostgreSQL block with a slow statement took 0.5 to 0.6 s to commit, and 0.05 to 0.18 s before it reused its effects. It seems to wait for one of them to end. | [running once](../running-once.md) |
 | Wrong answer | After an eviction, with 0.4.0 on one side of a fork and no tickets, the command in the warning ended all warnings. `verify` then passed on both sides. That was seen once. | [forks](fork_after_eviction_majority_gives_way.md) |
 | Wrong answer | A write that a fork's losing side made 3 s before the heal reached the kept side. That is not traced. | |
+| Wrong answer | During an upgrade, only upgraded nodes list one internal index in `sqlite_schema`. | |
+| Hang | After a flood, a node whose storage recovered behind a one-way link got no new rows until the heal. | [one-way links](lost_push_on_one_way_link_stalls_origin.md) |

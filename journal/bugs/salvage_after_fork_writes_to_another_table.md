@@ -8,6 +8,6 @@
 
 **Fix.** If the log has a schema change that the fleet never made, the salvage goes by the old file's catalog, and matches by names. If that catalog is lost, no write fits.
 
-**What remains.** The fleet's schema is still used if that change has left the log, or if a power cut took it from the file.
+**Later fixes.** This one missed [a change that has left the log](fork_salvage_by_short_log_writes_to_another_table.md), and [refused writes to shared tables](fork_without_catalog_loses_writes_to_shared_table.md).
 
-**Test.** `a_forks_salvaged_writes_do_not_go_to_the_table_that_has_their_id`. `known_issue_that_a_forks_salvaged_write_goes_astray_if_the_log_lacks_its_schema_change` shows the first remaining case, by damaging that change's record. We know the second only by reading.
+**Test.** `a_forks_salvaged_writes_do_not_go_to_the_table_that_has_their_id`.

@@ -10,7 +10,6 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use meshrow_core::control::Control;
 use meshrow_core::fleet_state::{FleetState, Verdict};
 use meshrow_core::ids::{MemberId, Micros, TxnId};
 use meshrow_core::txn::Txn;
@@ -22,7 +21,7 @@ use crate::client::replies;
 use crate::client::replies::spare::{self, Old};
 use crate::directory::identity::{self, Identity};
 use crate::directory::{DB, DB_FILES, LOG, if_there, remove_if_there};
-use crate::stranded::Basis;
+use crate::stranded::{Basis, Descent};
 use crate::writer::replica::{Bookmarks, Replica};
 use crate::{Directory, Error, Rebuilding, stranded};
 
@@ -276,12 +275,12 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &FleetState) -> Result<
     let newer = newer.filter(|old| old.catalog.version > live.catalog.version);
     let forked = basis_of_fork(dir, folder, &live, fleet)?;
     // The log goes first, because it has whole transactions.
-    let is_log_whole = stranded::keep_from_log(
-        dir,
-        &folder.join(LOG),
-        newer.or(forked.as_ref()).unwrap_or(&live),
-        fleet,
-    );
+    let log = folder.join(LOG);
+    if let (None, Some((_, descent))) = (newer, &forked) {
+        descent.keep_shared(dir, &live)?;
+    }
+    let basis = newer.or(forked.as_ref().map(|it| &it.0)).unwrap_or(&live);
+    let is_log_whole = stranded::keep_from_log(dir, &log, basis, fleet);
     let is_file_whole = old.and_then(|old| match old {
         Some(old) => old.strand(dir, fleet),
         None => log_follows_on(&folder.join(LOG), identity.as_ref(), fleet),
@@ -302,26 +301,26 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &FleetState) -> Result<
     }
 }
 
-/// The schema of a folder whose log has a schema change that the fleet never made. Its ids then mean
-/// other things than the fleet's. If its catalog is lost, no write fits.
+/// The schema of a folder whose ids may mean other things than the fleet's, and what its log shows.
+/// If its catalog is lost, no write fits that schema.
 fn basis_of_fork(
     dir: &Directory,
     folder: &Path,
     live: &Basis,
     fleet: &FleetState,
-) -> Result<Option<Basis>, Error> {
+) -> Result<Option<(Basis, Descent)>, Error> {
     let Ok(Some((_, log))) = Log::peek(&folder.join(LOG)) else { return Ok(None) };
-    let is_foreign = |txn: Txn| {
-        matches!(txn.control(), Some(Control::Decree { decree, .. }) if decree.schema_change().is_some())
-            && !fleet.has_record_of(txn.stamp())
-    };
-    if !log.intact().flatten().filter_map(|it| Txn::decode(it.payload).ok()).any(is_foreign) {
-        return Ok(None);
-    }
+    let descent = Descent::of(log, fleet);
     let conn = meshrow_store::open_to_salvage(&folder.join(DB)).ok();
-    let found = conn.map(|it| catalog_of_damaged(dir, &it)).transpose()?;
-    let (catalog, follows) = found.flatten().unwrap_or_default();
-    Ok((!follows).then_some(Basis { catalog, decree: None, ..*live }))
+    let catalog = match conn.map(|it| catalog_of_damaged(dir, &it)).transpose()?.flatten() {
+        // A power cut may have taken the log's last schema changes from the file.
+        Some((catalog, follows)) => {
+            let follows = follows || catalog.version <= descent.shared_version;
+            (!follows || descent.has_own_schema).then_some(catalog)
+        }
+        None => (descent.has_forked || descent.has_own_schema).then(Catalog::default),
+    };
+    Ok(catalog.map(|catalog| (Basis { catalog, decree: None, ..*live }, descent)))
 }
 
 /// Also says whether the present schema follows from it. Only then do their ids mean the same.

@@ -7,6 +7,7 @@
 mod bases;
 mod basis;
 pub mod cuts;
+mod descent;
 pub mod describe;
 mod discard;
 mod earlier;
@@ -32,6 +33,7 @@ use meshrow_schema::Catalog;
 use rusqlite::{Connection, ErrorCode, Row};
 
 pub use self::basis::Basis;
+pub use self::descent::Descent;
 pub use self::earlier::{disown, infer_basis};
 pub use self::replay::Replay;
 use crate::recovery::set_aside;

@@ -69,7 +69,7 @@ impl Replay {
     /// Applies it under `stamp`, or refuses it as a conflict. Both happen on the writer, so that no
     /// other write comes between the judgement and the change.
     pub fn run(
-        self,
+        mut self,
         db: &mut Database,
         stamp: HlcTimestamp,
     ) -> Result<meshrow_store::Result<Local>, Error> {
@@ -100,7 +100,7 @@ impl Replay {
         Ok(Err(meshrow_store::Error::Client(ApiError::new(Code::Conflict, why))))
     }
 
-    fn objection(&self, db: &mut Database) -> Result<Option<String>, Error> {
+    fn objection(&mut self, db: &mut Database) -> Result<Option<String>, Error> {
         if self.misfit.is_some() {
             return Ok(self.misfit.clone());
         }
@@ -113,7 +113,7 @@ impl Replay {
         }
         let of_rivals = match &self.rivals {
             Some(rivals) => {
-                rivals.lock().objection(db, (self.written, &self.rows), &self.firsts)?
+                rivals.lock().objection(db, (self.written, &mut self.rows), &self.firsts)?
             }
             None => None,
         };
@@ -338,9 +338,12 @@ impl Stranded<'_> {
         let learn = |seen: &mut Seen| _ = seen.by_log(Some(&log), &self.shared.history, fleet);
         let seen = Seen::update(&self.conn, learn).map_err(plain)?;
         let mut rivals = Rivals::new(catalog, seen, self.replayed_by_tag()?);
-        let mut select = self.conn.prepare("SELECT effect FROM effects").map_err(plain)?;
-        for effect in select.query_map([], |row| row.get::<_, Vec<u8>>(0)).map_err(plain)? {
-            rivals.watch(&effect.map_err(plain)?)?;
+        let sql = "SELECT time, origin, effect FROM effects ORDER BY time, origin, rowid";
+        let mut select = self.conn.prepare(sql).map_err(plain)?;
+        let read = |row: &Row| Ok((stamp_of(row)?, row.get::<_, Vec<u8>>(2)?));
+        for row in select.query_map([], read).map_err(plain)? {
+            let (written, effect) = row.map_err(plain)?;
+            rivals.watch(written, &effect)?;
         }
         Ok(rivals)
     }

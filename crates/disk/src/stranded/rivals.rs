@@ -5,11 +5,13 @@
 //! changed.
 
 use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros};
-use meshrow_core::rows::{Effect, EffectReader, Knew, Op};
+use meshrow_core::rows::{Effect, EffectReader, EffectWriter, Knew, Life, Op, RowVersions};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Position, Reader};
 use meshrow_schema::Catalog;
@@ -46,6 +48,10 @@ pub struct Rivals {
     replays: HashMap<HlcTimestamp, HlcTimestamp>,
     /// Those first stamps by the tags of their replays, which is how the log shows another node's.
     tags: HashMap<u64, HlcTimestamp>,
+    /// The transactions that are watched.
+    listed: HashSet<HlcTimestamp>,
+    /// Their inserts that lose in a merge of them all, by transaction and row.
+    losers: HashSet<(HlcTimestamp, u64)>,
 }
 
 #[derive(Default)]
@@ -57,6 +63,10 @@ struct Changes {
     replayed: HlcTimestamp,
     /// The same, of those that deleted it.
     replayed_delete: HlcTimestamp,
+    /// What a merge of the listed transactions makes of it.
+    merged: Life,
+    /// That merge lacks a transaction which was replayed before.
+    has_unlisted_replay: bool,
 }
 
 impl Rivals {
@@ -64,10 +74,18 @@ impl Rivals {
         Self { catalog, seen, tags, ..Self::default() }
     }
 
-    /// Notes the rows of stranded effects. Call it for all before the log is read.
-    pub fn watch(&mut self, effects: &[u8]) -> Result<(), Error> {
-        for_each_row(&self.catalog, effects, |row, _| {
-            self.rows.entry(row).or_default();
+    /// Notes the rows of stranded effects. Call it for all, oldest first, before the log is read.
+    pub fn watch(&mut self, written: HlcTimestamp, effects: &[u8]) -> Result<(), Error> {
+        self.listed.insert(written);
+        for_each_row(&self.catalog, effects, |row, effect| {
+            let (changes, mut versions) =
+                (self.rows.entry(row).or_default(), RowVersions::default());
+            versions.life = changes.merged;
+            let Ok(_) = versions.merge(written, effect, 0, |_| Ok::<_, Infallible>(None));
+            changes.merged = versions.life;
+            if may_lose(effect) && versions.life.since != written {
+                self.losers.insert((written, row));
+            }
             Ok(())
         })
     }
@@ -104,6 +122,7 @@ impl Rivals {
             if let Some(changes) = self.rows.get_mut(&row) {
                 if let Some(written) = replayed {
                     changes.replayed = changes.replayed.max(written);
+                    changes.has_unlisted_replay |= !self.listed.contains(&written);
                     if effect.op == Op::Delete {
                         changes.replayed_delete = changes.replayed_delete.max(written);
                     }
@@ -122,11 +141,12 @@ impl Rivals {
     }
 
     /// Says why the effects written at `written` should not be replayed now, if so. `firsts` has
-    /// the first of their transactions from each origin.
+    /// the first of their transactions from each origin. Inserts that had lost to a replayed delete
+    /// are taken out of the effects, as a merge leaves them out.
     pub fn objection(
         &self,
         db: &mut Database,
-        (written, effects): (HlcTimestamp, &[u8]),
+        (written, effects): (HlcTimestamp, &mut Bytes),
         firsts: &[HlcTimestamp],
     ) -> Result<Option<&'static str>, Error> {
         let pruned = db.pruned();
@@ -142,6 +162,7 @@ impl Rivals {
         let (lacks_unseen, none) = (unknown().any(is_unseen), Changes::default());
         let (mut objection, live, mut own_deletes) = (None, db.catalog().clone(), HashSet::new());
         let (mut own_inserts, mut missed) = (HashSet::new(), HashSet::new());
+        let mut lost = HashSet::new();
         for_each_row(&live, effects, |row, effect| {
             if objection.is_some() {
                 return Ok(());
@@ -166,8 +187,8 @@ impl Rivals {
             let first_had = |stamp| self.replays.get(&stamp).copied().unwrap_or_default();
             let replayed = versions.stamps().map(first_had).fold(logged.replayed, Ord::max);
             let replayed_delete = first_had(versions.life.deleted).max(logged.replayed_delete);
-            let has_lost =
-                effect.op == Op::Insert && effect.knew != Knew::Own && replayed_delete.time > knew;
+            let missed_delete = may_lose(effect) && replayed_delete.time > knew;
+            lost.extend((missed_delete && self.losers.contains(&(written, row))).then_some(row));
             own_deletes.extend((effect.op == Op::Delete).then_some(row));
             own_inserts.extend((effect.op == Op::Insert).then_some(row));
             if effect.op == Op::Update {
@@ -181,10 +202,20 @@ impl Rivals {
                 () if is_changed => Some(OVERWRITES),
                 () if lacks_unseen || known_after > knew.min(written.time) => Some(UNKNOWN),
                 () if replayed.max(replayed_delete) > written => Some(OVERTAKEN),
-                () => has_lost.then_some(LOST),
+                () => (missed_delete && logged.has_unlisted_replay).then_some(LOST),
             };
             Ok(())
         })?;
+        if objection.is_none() && !lost.is_empty() {
+            let (mut writer, mut rest) = (EffectWriter::default(), Vec::new());
+            for_each_row(&live, effects, |row, effect| {
+                if !(may_lose(effect) && lost.contains(&row)) {
+                    writer.write(effect.clone(), &mut rest);
+                }
+                Ok(())
+            })?;
+            *effects = rest.into();
+        }
         Ok(objection.or((!missed.is_empty()).then_some(MISSES)))
     }
 
@@ -192,6 +223,11 @@ impl Rivals {
     pub fn note_replay(&mut self, stamp: HlcTimestamp, written: HlcTimestamp) {
         self.replays.insert(stamp, written);
     }
+}
+
+/// Whether it is an insert that a delete can beat, if its author had not seen that.
+fn may_lose(effect: &Effect) -> bool {
+    effect.op == Op::Insert && effect.knew != Knew::Own
 }
 
 /// Gives each effect on a table that exists, with a hash of its row's key.

@@ -54,6 +54,7 @@ mod restores;
 mod retiring;
 mod retries;
 mod runs_of_queries;
+mod salvaged_replays;
 mod schema_changes;
 mod schema_files;
 mod shapes;

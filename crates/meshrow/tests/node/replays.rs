@@ -372,7 +372,7 @@ fn a_plain_replay_skips_an_insert_that_had_lost_to_a_stranded_delete() {
     eventually("its writes are stranded", || deleter.status()["stranded"] == 3);
     eventually("it replays", || deleter.post("/v1/stranded/replay", "").status == 200);
     assert_eq!(deleter.count(), 0);
-    assert_skipped(&deleter, false, "deleted by another stranded transaction");
+    assert_eq!(deleter.status()["stranded"], 0);
 }
 
 /// Stops n2, and changes the first letter of each such text in its file.
@@ -421,8 +421,7 @@ fn with_a_damaged_fork() -> TestFleet {
 }
 
 #[test]
-#[should_panic(expected = "it went to the fleet's table")]
-fn known_issue_that_a_forks_salvaged_write_goes_astray_if_the_log_lacks_its_schema_change() {
+fn a_forks_salvaged_write_keeps_its_table_though_the_log_lacks_its_schema_change() {
     let fleet = with_a_damaged_fork();
     flip(&fleet, "log/0000000000000000.log", b"scratch");
     let node = fleet.n(2);

@@ -250,4 +250,11 @@ mod tests {
             assert_eq!(written(&[], &changes, at(5), true, Some(&kept)).is_some(), counts);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "the log does not speak for the row")]
+    fn known_issue_that_an_insert_near_the_logs_start_counts_for_nothing_once_it_is_pruned() {
+        let insert = (7, Op::Insert, Knew::Nothing { pruned: 2 });
+        assert!(value(&[insert], 5, true).is_some(), "the log does not speak for the row");
+    }
 }

@@ -1,0 +1,124 @@
+//! Replays of writes whose authors' schema or rows differed from the fleet's.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::json;
+
+use crate::harness::{Http, TestFleet, eventually};
+use crate::stranded::{assert_skipped, with_n2_cut_off};
+
+const LOG: &str = "log/0000000000000000.log";
+
+fn path(fleet: &TestFleet, file: &str) -> PathBuf {
+    fleet.node("n2").unwrap().dir.join(file)
+}
+
+/// Changes the first letter of each such text in a file of n2.
+fn flip(fleet: &TestFleet, file: &str, text: &[u8]) {
+    let mut bytes = fs::read(path(fleet, file)).unwrap();
+    while let Some(at) = bytes.windows(text.len()).position(|it| it == text) {
+        bytes[at] ^= 2;
+    }
+    fs::write(path(fleet, file), bytes).unwrap();
+}
+
+fn replay(node: &Http, force: bool) {
+    let path = format!("/v1/stranded/replay?force={force}");
+    eventually("it replays", || node.post(&path, "").status == 200);
+}
+
+#[test]
+fn a_fork_that_lost_its_catalog_replays_only_what_it_wrote_under_the_shared_schema() {
+    let fleet = with_n2_cut_off();
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    eventually("n2 has used force", || {
+        node.post("/v1/members/n0/retire?force=true&gone=n1", "").status == 200
+    });
+    node.write("INSERT INTO items VALUES (11, 'wanted')").ok();
+    node.migrate("CREATE TABLE scratch (id INTEGER PRIMARY KEY, note)").ok();
+    node.write("INSERT INTO scratch VALUES (1, 'junk')").ok();
+    peer.migrate("CREATE TABLE routes (id INTEGER PRIMARY KEY, port)").ok();
+    eventually("n2 is retired", || peer.post("/v1/members/n2/retire?force=true", "").status == 200);
+    fleet.stop("n2").unwrap();
+    fs::remove_file(path(&fleet, "data.db")).unwrap();
+    // Or the node would build its file again from the log.
+    let log = fs::File::options().write(true).open(path(&fleet, LOG)).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&log, &[0xff; 8], 100).unwrap();
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    eventually("it has salvaged", || node.status()["stranded"] == 2);
+    replay(&node, true);
+    assert_eq!(node.rows("SELECT value FROM items WHERE id = 11"), json!([["wanted"]]));
+    assert_skipped(&node, true, "cannot tell which table");
+    assert_eq!(node.rows("SELECT * FROM routes"), json!([]));
+}
+
+/// Runs each transaction on n3 or n4, which are cut off from all others. A plain replay must then
+/// give the rows that the two had once they met.
+fn assert_replays_as_merged(writes: &[(usize, &[&str])], merged: &serde_json::Value) {
+    let fleet = TestFleet::up(5, 1);
+    let (peer, node) = (fleet.n(0), fleet.n(3));
+    crate::members::await_voters(&fleet, 5);
+    fleet.converge();
+    fleet.partition("n3,n4").and_then(|_| fleet.kill("n3")).and_then(|_| fleet.kill("n4")).unwrap();
+    let mut tokens = Vec::new();
+    for turn in writes.chunk_by(|one, next| one.0 == next.0) {
+        let (name, author) = (format!("n{}", turn[0].0), fleet.n(turn[0].0));
+        fleet.start(&name).unwrap();
+        tokens.extend(turn.iter().map(|it| author.post("/v1/transactions", json!(it.1)).token()));
+        fleet.kill(&name).unwrap();
+    }
+    fleet.start("n3").and_then(|_| fleet.start("n4")).unwrap();
+    tokens.iter().for_each(|token| drop(node.rows_after(token, "SELECT 1")));
+    assert_eq!(node.rows("SELECT * FROM items"), *merged);
+    for name in ["n3", "n4"] {
+        let retire = format!("/v1/members/{name}/retire");
+        eventually("it is retired", || peer.post(&retire, "").status == 200);
+    }
+    peer.write("INSERT INTO items VALUES (9, 0)").ok();
+    peer.write("DELETE FROM items").ok();
+    (0..3).for_each(|at| crate::catch_up::await_seal(&fleet.n(at)));
+    fleet.heal().unwrap();
+    eventually("its writes are stranded", || node.status()["stranded"] == writes.len());
+    replay(&node, false);
+    assert_eq!(node.rows("SELECT * FROM items"), *merged, "after the replay");
+    assert_eq!(node.status()["stranded"], 0);
+}
+
+#[test]
+fn a_plain_replay_leaves_out_only_the_inserts_that_lost() {
+    let writes: [(_, &[_]); 6] = [
+        (3, &["INSERT INTO items VALUES (1, 'first'), (3, 'first'), (4, 'first')"]),
+        (3, &["DELETE FROM items"]),
+        (3, &["INSERT INTO items VALUES (1, 'again')"]),
+        (
+            4,
+            &[
+                "INSERT INTO items VALUES (1, 'loses'), (2, 'stays'), (3, 'loses'), (4, 'loses')",
+                "UPDATE items SET value = 'too' WHERE id = 3",
+            ],
+        ),
+        (4, &["DELETE FROM items WHERE id IN (1, 4)"]),
+        (3, &["INSERT INTO items VALUES (4, 'wins')"]),
+    ];
+    assert_replays_as_merged(&writes, &json!([[2, "stays"], [4, "wins"]]));
+}
+
+#[test]
+#[should_panic(expected = "the sound write was held back")]
+fn known_issue_that_one_refused_value_holds_back_every_write_from_a_damaged_file() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(2);
+    node.migrate("CREATE TABLE t (id INTEGER PRIMARY KEY, state CHECK (state LIKE 'd%'))").ok();
+    crate::members::await_voters(&fleet, 3);
+    fleet.partition("n2").unwrap();
+    node.write("INSERT INTO items VALUES (1, 'sound')").ok();
+    node.write("INSERT INTO t VALUES (1, 'draining')").ok();
+    fleet.stop("n2").unwrap();
+    flip(&fleet, "data.db", b"draining");
+    fs::remove_dir_all(path(&fleet, "log")).unwrap();
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    eventually("it has salvaged", || node.status()["stranded"] == 2);
+    replay(&node, true);
+    assert_eq!(node.count(), 1, "the sound write was held back");
+}

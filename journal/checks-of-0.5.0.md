@@ -153,6 +153,8 @@ Ten of the 5,953 beyond the model failed:
 
 On 1568fe9b, 2,300 more seeds ran, and all 1,569 inside the model passed. One beyond it failed, as it did before that commit, and is not traced: in 2117000027 a member was retired though nobody had asked.
 
+On ebdfeb62, 8,250 new seeds ran. 7130000042 failed inside the model, and is not traced: a retirement needs force, though disks have only moved. Beyond the model, 7130000601 made the simulator itself panic.
+
 The test against plain SQLite passed 10,100 new seeds: 1,000 at first, 6,900 on 260fdf29 and 2,200 on ca072e17.
 
 ## What the fixes cost

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use tokio::{
     io::{AsyncRead, AsyncWriteExt, ReadBuf},
     net::{TcpListener, TcpStream},
-    sync::oneshot,
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
@@ -49,6 +49,8 @@ pub(crate) async fn accept_forever(listener: TcpListener, shared: Arc<Shared>) {
     let streams = Arc::new(Streams::default());
     let mut connections = JoinSet::new();
     let mut handshakes = VecDeque::<Lease>::new();
+    let most = most_handshakes();
+    let places = Arc::new(Semaphore::new(most));
     loop {
         let accepted = tokio::select! {
             accepted = listener.accept() => accepted,
@@ -57,12 +59,21 @@ pub(crate) async fn accept_forever(listener: TcpListener, shared: Arc<Shared>) {
         match accepted {
             Ok((stream, remote)) => {
                 handshakes.retain(|lease| !lease.is_closed());
-                if handshakes.len() >= most_handshakes() {
+                if handshakes.len() >= most {
                     handshakes.pop_front();
                 }
                 let (lease, evicted) = oneshot::channel();
                 handshakes.push_back(lease);
-                connections.spawn(serve(shared.clone(), streams.clone(), stream, remote, evicted));
+                // An evicted socket stays open until its task has run.
+                let place = places.clone().acquire_owned().await.expect("it is never closed");
+                connections.spawn(serve(
+                    shared.clone(),
+                    streams.clone(),
+                    place,
+                    stream,
+                    remote,
+                    evicted,
+                ));
             }
             Err(error) => {
                 shared.log_limit.warn("cannot accept a peer's connection", shared.bound, &error);
@@ -75,6 +86,7 @@ pub(crate) async fn accept_forever(listener: TcpListener, shared: Arc<Shared>) {
 async fn serve(
     shared: Arc<Shared>,
     streams: Arc<Streams>,
+    place: OwnedSemaphorePermit,
     mut stream: TcpStream,
     remote: SocketAddr,
     evicted: oneshot::Receiver<()>,
@@ -85,6 +97,7 @@ async fn serve(
     else {
         return shared.tally.refused.add(1);
     };
+    drop(place);
     let _open = shared.tally.connections.hold();
     let (lease, replaced) = oneshot::channel();
     lock(&streams).insert(hello.stream, lease);

@@ -36,7 +36,9 @@ pub(crate) use self::overtime::is_overtime;
 pub use self::overtime::watched;
 pub(crate) use self::page_file::PageFile;
 pub use self::statement::{STACK_BYTES, compiling, confine, unconfined};
-pub(crate) use self::statement::{forget, is_confined, may_allocate, may_descend, refusal};
+pub(crate) use self::statement::{
+    forget, is_confined, may_allocate, may_descend, optionally, refusal,
+};
 pub(crate) use self::temporary::limit_temporary_files;
 pub use self::tidy::keep_tidy;
 pub(crate) use self::unsent::Waiting;

@@ -149,6 +149,14 @@ pub(super) fn refuse(refusal: Refusal) -> Refusal {
     refusal
 }
 
+/// Does work that the SQL can do without, so that a refusal of it does not fail [`confine`].
+pub(crate) fn optionally<T>(work: impl FnOnce() -> T) -> T {
+    let earlier = RUNNING.with(|running| running.refusal.get());
+    let outcome = work();
+    RUNNING.with(|running| running.refusal.set(earlier));
+    outcome
+}
+
 /// Room for a function that the SQL has called to take `bytes` outside SQLite.
 pub(super) fn reserve_for_call(bytes: usize) -> Result<heap::Reservation, ApiError> {
     if bytes.cast_signed() <= GRANTED_BYTES {

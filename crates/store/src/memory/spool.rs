@@ -79,12 +79,13 @@ impl Spool {
         if !self.may_keep(len) {
             return self.spill();
         }
-        if !self.is_within_share(len)
-            && let Err(error) = self.spill()
-        {
-            if self.spilled > 0 {
-                return Err(error);
-            }
+        if self.is_within_share(len) {
+            return Ok(());
+        }
+        if self.spilled > 0 {
+            return self.spill();
+        }
+        if budget::optionally(|| self.spill()).is_err() {
             // The heap has the room that the disk lacks.
             (self.file, self.waiting) = (None, None);
         }

@@ -77,8 +77,25 @@ impl FleetState {
 
     /// A member that this one's disk has been before, and that has a place again.
     fn reseated_ancestor(&self, member: MemberId) -> Option<MemberId> {
-        let earlier = std::iter::successors(self.moved_from(member), |it| self.moved_from(*it));
-        earlier.take(self.decreed.moves.len()).find(|id| !self.has_left(*id))
+        self.ancestors(member).find(|id| !self.has_left(*id))
+    }
+
+    /// Whether the member that an admission replaces is another id of the candidate's disk.
+    ///
+    /// That decides a seat, so only decrees may bear on it. Some nodes apply the admission before
+    /// the other id's start, and some after. Version 0.4.0 goes by that start, and so must its peers.
+    pub(super) fn takes_place_back(&self, candidate: MemberId, replaced: MemberId) -> bool {
+        if !self.has_format_5() {
+            return self.idle_twin(candidate) == Some(replaced);
+        }
+        self.moved_from(replaced) == Some(candidate)
+            || self.ancestors(candidate).any(|id| id == replaced)
+    }
+
+    /// The members that this one's disk has been before, the latest first.
+    fn ancestors(&self, member: MemberId) -> impl Iterator<Item = MemberId> {
+        let first = self.moved_from(member);
+        std::iter::successors(first, |it| self.moved_from(*it)).take(self.decreed.moves.len())
     }
 
     /// The members that this one's disk has been since, in order.

@@ -68,7 +68,7 @@ impl FleetState {
                 for admission in batch {
                     for predecessor in &admission.replaces {
                         let is_back =
-                            self.idle_twin(admission.candidate.member) == Some(*predecessor);
+                            self.takes_place_back(admission.candidate.member, *predecessor);
                         if voters.len() == 2 && self.has_format_4() && !is_back {
                             // The other voter could decide nothing until the newcomer had started.
                             voters.retain(|voter| voter != predecessor);

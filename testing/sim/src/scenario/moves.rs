@@ -6,7 +6,7 @@ use super::faults::{MAX_MACHINES, Undo};
 use super::{Scenario, pick};
 use crate::network::Host;
 use crate::verdict::Violation;
-use crate::world::{Mode, Statement};
+use crate::world::{Mode, Statement, Trip};
 
 impl Scenario {
     pub(super) fn stage_region_move(&mut self, host: Host) -> Result<bool, Violation> {
@@ -84,6 +84,10 @@ impl Scenario {
             _ if has_room => self.world.relocate(host),
             _ => host,
         };
+        if host == self.anchor {
+            // That fault was meant for an earlier disk of the machine.
+            self.world.machines[to].trip.take_if(|trip| *trip == Trip::DestroyAfterStrict);
+        }
         if host == self.anchor && to == self.unreliable {
             // That machine's disk is gone, and the anchor's must not be rolled back in its place.
             (self.anchor, self.unreliable) = (to, host);

@@ -61,7 +61,9 @@ impl World {
             let is_original = |other: &Host| {
                 self.disk(*other).member == self.disk(*it).member && is_at_home(*other)
             };
-            is_at_home(*it) || !self.disk(*it).past.is_clone || !living.iter().any(is_original)
+            // A disk that has followed another copy's move has that copy's id, and has never run as it.
+            let is_copy = self.disk(*it).past.is_clone || !self.disk(*it).past.served;
+            is_at_home(*it) || !is_copy || !living.iter().any(is_original)
         });
         let is_held_by_most = |write: &Write, voters: &[MemberId]| {
             let holds = |id: &&MemberId| {

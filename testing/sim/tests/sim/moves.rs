@@ -2,6 +2,7 @@
 
 use meshrow_core::control::Decree;
 use meshrow_core::ids::SECOND;
+use meshrow_sim::disk::Disk;
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Pad, Upsert};
 use meshrow_sim::world::{Mode, Restore, Settings, World};
@@ -274,6 +275,47 @@ fn a_successor_turns_back_if_its_seat_has_gone_back_to_the_member_that_it_was() 
         start_all(world)?;
         world.must_change_schema(moved)
     });
+}
+
+/// n1 turns back from a move that has passed, and asks for its seat again. That passes only once the
+/// disk has moved after all, and has started as the successor. Gives the host that it is then in.
+fn start_as_successor_before_the_seat_goes_back(world: &mut World) -> Outcome<Host> {
+    let (member, moved) = (world.disk(1).member, world.relocate(1));
+    world.boot(moved);
+    world.just_until(|world| world.disk(0).fleet_state.is_replaced(member))?;
+    world.relocate_to(moved, 1);
+    world.trust(1);
+    world.just_until(|world| {
+        matches!(world.disk(0).vote.as_ref().and_then(|it| it.accepted()), Some(Decree::Admit(_)))
+    })?;
+    world.relocate_to(1, moved);
+    world.living().into_iter().for_each(|host| world.reboot(host));
+    let cut = world.network.cut([0].into(), (2..moved).collect(), true);
+    world.living().into_iter().for_each(|host| world.boot(host));
+    world.just_until(|world| world.answers(moved))?;
+    world.network.heal(cut);
+    world.just_until(|world| !world.disk(moved).fleet_state.is_replaced(member))?;
+    let Disk { member: successor, fleet_state, .. } = world.disk(moved);
+    assert!(fleet_state.has_started(*successor) && fleet_state.is_replaced(*successor));
+    Ok(moved)
+}
+
+#[test]
+fn a_successor_that_has_started_and_lost_its_seat_to_its_former_id_can_move_again() {
+    for (size, moves_again) in [(2, false), (2, true), (3, false), (3, true)] {
+        play(size, |world| {
+            let moved = start_as_successor_before_the_seat_goes_back(world)?;
+            world.isolate(&[moved]);
+            world.commit(moved, Upsert(1, 7))?;
+            let moved = if moves_again { world.relocate(moved) } else { moved };
+            world.crash(0);
+            start_all(world)?;
+            world.run(10 * SECOND)?;
+            assert!(are_all_seats_running(world, 0));
+            assert_eq!(world.holders(7).len(), size);
+            world.must_change_schema(moved)
+        });
+    }
 }
 
 #[test]

@@ -77,7 +77,9 @@ impl Starter<'_> {
         if moved.has_given_up_id || moved.is_clone || is_overtaken {
             return Some(self.give_up_id(Action::JoinAnew));
         }
-        let successor = held.next_id_of(self.node.member).filter(|_| !moved.is_assured);
+        // A replaced member cannot move. Were it to join anew, its twin would keep a place that no disk has.
+        let twin = held.idle_twin(self.node.member).filter(|_| self.startup.is_moving(self.node));
+        let successor = held.next_id_of(self.node.member).filter(|_| !moved.is_assured).or(twin);
         if successor.is_none() && !self.startup.is_moving(self.node) {
             return None;
         }

@@ -147,6 +147,32 @@ fn voters_that_lose_power_go_on_without_a_write_that_only_a_minority_and_a_clone
     });
 }
 
+/// The second clone takes the id that the first has got, and the simulator once took it for that voter.
+#[test]
+fn a_clone_that_follows_another_clones_move_counts_as_no_holder_either() {
+    play(3, |world| {
+        let (image, moved, clone) = (world.disk(1).clone(), world.relocate(1), world.add_host());
+        world.boot(moved);
+        world.just_until(|world| world.disk(moved).member != image.member)?;
+        world.run(SECOND / 10)?;
+        world.isolate(&[2, moved]);
+        world.start(moved)?;
+        world.commit(0, Upsert(1, 8))?;
+        world.restore(clone, image, Restore::Undetected);
+        world.boot(clone);
+        world.run(10 * SECOND)?;
+        assert_eq!(world.disk(clone).member, world.disk(moved).member);
+        assert_eq!(world.holders(8), [0, clone]);
+        for host in [2, moved] {
+            world.reboot(host);
+            world.boot(host);
+        }
+        world.just_until(|world| world.answers(2) && world.answers(moved))?;
+        world.destroy(clone);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_leap_of_the_booted_machines_clock_does_not_make_a_stale_peer_fresh() {
     play(5, |world| {

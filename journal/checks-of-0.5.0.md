@@ -139,8 +139,8 @@ Their traces showed these causes:
 
 As those fixes landed, 15,100 new seeds ran, and 9,147 of them stayed inside the model. One of those failed, as it did before the fixes.
 In 103000935 [an expelled node got no snapshot](bugs/expelled_node_with_a_seal_gets_no_snapshot.md). That is fixed.
-With that fix, 2,000 more seeds ran, and 1,361 stayed inside the model. One failed, as it does without the fix, through a mistake in the simulator's check that is still there.
-In 2104000055 a booted voter answers without a write that only two of seven voters hold. The check counts a waiting clone as a third holder, since it no longer takes a disk for a clone once that has followed its member's move.
+With that fix, 2,000 more seeds ran, and 1,361 stayed inside the model. One failed, as it does without the fix, through a mistake in the simulator's check, which is fixed.
+In 2104000055 a booted voter answers without a write that only two of seven voters hold. The check counted a waiting clone as a third holder, since it no longer took a disk for a clone once that had followed its member's move. `a_clone_that_follows_another_clones_move_counts_as_no_holder_either` keeps that history.
 
 Ten of the 5,953 beyond the model failed:
 
@@ -153,7 +153,7 @@ Ten of the 5,953 beyond the model failed:
 
 On 1568fe9b, 2,300 more seeds ran, and all 1,569 inside the model passed. One beyond it failed, as it did before that commit, and is not traced: in 2117000027 a member was retired though nobody had asked.
 
-On ebdfeb62, 8,250 new seeds ran. 7130000042 failed inside the model, and is not traced: a retirement needs force, though disks have only moved. Beyond the model, 7130000601 made the simulator itself panic.
+On ebdfeb62, 8,250 new seeds ran. 7130000042 failed inside the model: [a retirement needed force, though disks had only moved](bugs/late_admission_strands_a_moved_disk.md). Beyond the model, 7130000601 made the simulator itself panic. The one disk that it must keep had moved into a machine where a fault was still armed to destroy another. Both are fixed.
 
 The test against plain SQLite passed 10,100 new seeds: 1,000 at first, 6,900 on 260fdf29 and 2,200 on ca072e17.
 

@@ -241,10 +241,12 @@ fn bring_back(
     let (mut choice, has_readers) = (choice.ok_or_else(broken)?, fence.has_readers()?);
     let as_it_is = Choice { mended: false, with_wal: true };
     if has_readers
-        && let Verdict::Whole(newest) = state(choice).verdict()
-        && state(as_it_is).verdict() == Verdict::Whole(newest.wrapping_sub(1))
+        && let (best, shown) = (state(choice), state(as_it_is))
+        && let (Verdict::Whole(newest), Verdict::Whole(commits)) = (best.verdict(), shown.verdict())
+        && (commits == newest.wrapping_sub(1) || commits == newest && shown.get(1) != best.get(1))
     {
-        // The crash came between a commit's record and its showing. Mending would tear open reads.
+        // The crash came between a commit's record and its showing. Or a program has checkpointed a
+        // parked frame, which differs only in its filler. Mending would stop reads of a whole file.
         choice = as_it_is;
     }
     let (latest, kept) = (state(choice), if choice.with_wal { frames.len() } else { 0 });

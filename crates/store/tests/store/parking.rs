@@ -8,7 +8,7 @@ use meshrow_store::{Database, Limits};
 use rusqlite::{Connection, OpenFlags};
 
 use crate::node::{Node, fleet, rows, seeds, statements};
-use crate::power::{after_cut, image, journals};
+use crate::power::{FENCE, after_cut, image, journals};
 
 const T: &str = "CREATE TABLE t (k PRIMARY KEY, a)";
 
@@ -143,6 +143,24 @@ fn a_file_opens_after_a_power_cut_that_leaves_any_part_of_the_wal_that_reads_wer
         let disk = [file.clone(), wal[..len].to_vec()];
         assert_opens(after_cut(dir, &journals(dir), &disk).unwrap().path());
     }
+}
+
+#[test]
+fn a_connection_that_checkpoints_the_parked_frame_after_a_kill_reads_on_through_recovery() {
+    let node = parked();
+    let (dir, [file, mut wal]) = (node.dir.path(), image(node.dir.path()));
+    // The headers and the page of the one frame that the index shows.
+    wal.truncate(32 + 24 + 2048);
+    let crash = after_cut(dir, &journals(dir), &[file, wal]).unwrap();
+    // This stands for a connection from before the kill, which no fence stops.
+    fs::remove_dir(crash.path().join(FENCE)).unwrap();
+    let path = crash.path().join("data.db");
+    let reader = Connection::open(&path).unwrap();
+    reader.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    meshrow_store::repair(&path).unwrap();
+    assert_eq!(rows(&reader, "t"), ["1 1"]);
+    assert_opens(crash.path());
+    assert_eq!(rows(&reader, "t"), ["1 1"]);
 }
 
 #[test]

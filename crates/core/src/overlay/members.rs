@@ -19,6 +19,8 @@ const ROUND: Micros = SECOND;
 const EAGER_ROUND: Micros = 250 * MILLI;
 /// Silence after a ping that counts as failure. It covers dialling across the world, with a loss.
 const PATIENCE: Micros = 2500 * MILLI;
+/// After this much of that silence, pushes are likelier to wait in a queue than to arrive.
+const OVERDUE: Micros = 1500 * MILLI;
 /// How long an answer, or being chosen as a neighbour, counts.
 const MEMORY: Micros = 4 * SECOND;
 /// Up to this many peers, a node probes them all.
@@ -235,6 +237,14 @@ impl Members {
 
     fn has_failed(&self, addr: Address) -> bool {
         self.contacts.get(&addr).is_some_and(|contact| contact.failed.is_some())
+    }
+
+    /// The members that have left a ping unanswered for long.
+    pub fn silent(&self) -> impl Iterator<Item = Address> {
+        let is_overdue = |since| self.now >= since + OVERDUE;
+        let silent =
+            self.contacts.iter().filter(move |it| it.1.waiting_since.is_some_and(is_overdue));
+        silent.map(|(addr, _)| *addr).filter(|addr| self.directory.is_member(*addr))
     }
 
     pub fn peers(&self) -> Vec<Peer> {

@@ -174,7 +174,10 @@ impl Overlay {
         match message {
             Message::Push(message) => self.push.on_message(now, from, message, &self.members),
             Message::Ping(ping) => self.members.on_ping(wall, from, ping, &mut self.out),
-            Message::Pong(pong) => self.members.on_pong(from, pong, &mut self.out),
+            Message::Pong(pong) => {
+                self.push.on_pong(from);
+                self.members.on_pong(from, pong, &mut self.out);
+            }
             Message::Rumours { counts, answer } => {
                 let counts = self.members.on_rumours(&counts);
                 if answer && !counts.is_empty() {
@@ -191,7 +194,11 @@ impl Overlay {
 
     pub fn tick(&mut self, now: Micros, wall: Micros) {
         self.members.clocks.read_own(now, wall);
+        let is_round = now >= self.members.deadline();
         self.members.tick(now, &mut self.out);
+        if is_round {
+            self.push.on_round(&self.members);
+        }
         self.push.tick(now, &self.members);
     }
 

@@ -164,6 +164,44 @@ fn little_is_pushed_towards_a_region_that_has_fallen_silent() {
     });
 }
 
+/// The bytes that host 0 pushes for 2 MB of writes, which it makes before any ask can be overdue.
+fn pushed_for_a_burst(world: &mut World) -> Outcome<usize> {
+    world.tap = Some(Vec::new());
+    write(world, 0, 100, 20_000, MILLI)?;
+    world.run(100 * MILLI)?;
+    let frames = world.tap.take().unwrap().into_iter().map(|(_, frame)| frame);
+    let is_push = |it: &[u8]| matches!(Envelope::decode(it).unwrap().message, Message::Overlay(_));
+    Ok(frames.filter(|frame| is_push(frame)).map(|frame| frame.len()).sum())
+}
+
+#[test]
+fn little_of_a_burst_is_pushed_over_a_link_that_was_cut_while_idle() {
+    for idle in [3, 8] {
+        play((2, 2), 30 * MB as u64, |world| {
+            world.run(20 * SECOND)?;
+            world.isolate(&[1]);
+            world.run(idle * SECOND)?;
+            let pushed = pushed_for_a_burst(world)?;
+            assert!(pushed < 200_000, "{pushed} bytes would wait in a queue");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn all_of_a_burst_is_pushed_over_a_link_that_was_cut_and_healed_while_idle() {
+    play((2, 2), 30 * MB as u64, |world| {
+        world.run(20 * SECOND)?;
+        let cut = world.isolate(&[1]);
+        world.run(3 * SECOND)?;
+        world.network.heal(cut);
+        world.run(3 * SECOND)?;
+        let pushed = pushed_for_a_burst(world)?;
+        assert!(pushed > 4 * MB, "only {pushed} bytes went by two planes");
+        Ok(())
+    });
+}
+
 #[test]
 fn every_write_crosses_links_that_work_one_way() {
     // The writer cannot hear, or one reader cannot send.

@@ -71,6 +71,8 @@ struct Link<T> {
     late_since: Option<Micros>,
     /// When the first ask since the last answer went.
     unanswered_since: Option<Micros>,
+    /// Its peer does not answer pings. Nothing else shows that an idle link has been cut.
+    is_missed: bool,
     /// When it will be taken to work one way, unless it answers or breaks.
     one_way_at: Option<Micros>,
     /// Until when a late answer counts.
@@ -99,6 +101,7 @@ impl<T> Default for Link<T> {
             quickest: Micros::MAX,
             late_since: None,
             unanswered_since: None,
+            is_missed: false,
             one_way_at: None,
             jammed_until: 0,
             trickles_until: 0,
@@ -125,7 +128,8 @@ impl<T> Link<T> {
     fn takes(&mut self, now: Micros, duty: &Duty, batch: &Batch) -> bool {
         let grace = if duty.is_spare(batch) { SLACK } else { JAMMED };
         let patience = self.round_trip.unwrap_or(FAR) + grace;
-        let is_silent = self.unanswered_since.is_some_and(|since| now > since + patience);
+        let is_silent =
+            self.is_missed || self.unanswered_since.is_some_and(|since| now > since + patience);
         let is_one_way = self.one_way_at.is_some_and(|at| now >= at);
         if self.near || batch.is_empty() || is_one_way || !is_silent && now >= self.jammed_until {
             return true;
@@ -298,7 +302,7 @@ impl<T> Links<T> {
         (link.answered, link.doubted, link.awaited, link.offer) = (true, false, None, offer);
         (link.tick_millis, link.quickest) = (tick_millis, link.quickest.min(sample));
         link.late_since = link.late_since.or(Some(now)).filter(|_| sample > link.quickest + QUEUED);
-        (link.unanswered_since, link.is_needed) = (None, false);
+        (link.unanswered_since, link.is_missed, link.is_needed) = (None, false, false);
         if sample > link.quickest + JAMMED {
             link.jammed_until = now + (sample - link.quickest).min(SECOND);
         }
@@ -307,6 +311,15 @@ impl<T> Links<T> {
         link.jitter = (link.jitter - link.jitter / 16).max(sample - round_trip).min(MAX_JITTER);
         link.round_trip = Some(round_trip);
         self.drop_idle_timers();
+    }
+
+    /// Takes a link for silent until its peer answers an ask or a ping.
+    pub fn miss(&mut self, addr: Address) {
+        self.links.entry(addr).or_default().is_missed = true;
+    }
+
+    pub fn on_pong(&mut self, from: Address) {
+        self.links.entry(from).and_modify(|link| link.is_missed = false);
     }
 
     /// The link has answered or broken, so it does not work one way.

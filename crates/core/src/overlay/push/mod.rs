@@ -192,9 +192,19 @@ impl Push {
 
     pub fn on_unreachable(&mut self, now: Micros, addr: Address, members: &Members) {
         if members.directory.is_member(addr) {
+            self.links.miss(addr);
             let lost = self.links.doubt(addr);
             self.resend(now, lost, &members.directory);
         }
+    }
+
+    /// Failure detection has had a round.
+    pub fn on_round(&mut self, members: &Members) {
+        members.silent().for_each(|addr| self.links.miss(addr));
+    }
+
+    pub fn on_pong(&mut self, from: Address) {
+        self.links.on_pong(from);
     }
 
     pub fn on_message(&mut self, now: Micros, from: Address, message: Message, members: &Members) {

@@ -33,6 +33,14 @@ pub fn leave_only_a_snapshot(fleet: &TestFleet) {
     fleet.drop_pushes(&[0, 1]);
 }
 
+/// Pushes that wait on a cut link come in a flood if it heals in time. A node takes no snapshot during that,
+/// and may afterwards lack too little for one.
+pub fn await_dropped_pushes(fleet: &TestFleet) {
+    eventually("the cut links' queues are dropped", || {
+        fleet.all().iter().all(|node| counter(node, "peer_bytes_queued") < 100_000)
+    });
+}
+
 pub fn counter(node: &Http, name: &str) -> u64 {
     node.status()["counters"][name].as_u64().unwrap()
 }
@@ -132,6 +140,15 @@ fn an_empty_node_that_is_offered_an_earlier_image_answers_only_with_every_row() 
 
 #[test]
 fn two_halves_that_both_wrote_merge_under_readers_and_writers() {
+    heal_under_readers_and_writers(true);
+}
+
+#[test]
+fn two_halves_that_both_wrote_match_under_readers_and_writers_and_a_flood_of_queued_pushes() {
+    heal_under_readers_and_writers(false);
+}
+
+fn heal_under_readers_and_writers(needs_snapshots: bool) {
     let fleet = TestFleet::up(3, 1);
     let (major, minor) = (fleet.n(0), fleet.n(2));
     let token = major.write("INSERT INTO items VALUES (1, 0), (2, 0), (3, 0), (4, 0)").token();
@@ -149,6 +166,9 @@ fn two_halves_that_both_wrote_merge_under_readers_and_writers() {
     // The cut links hold 15 of these, and a gap of up to 64 is pulled while a snapshot travels.
     write_much(&minor, 10_000, 100);
     write_much(&major, 20_000, 100);
+    if needs_snapshots {
+        await_dropped_pushes(&fleet);
+    }
 
     let (healed, file) = (AtomicBool::new(false), Connection::open(db_path(&fleet, "n2")).unwrap());
     let bumps = std::thread::scope(|scope| {
@@ -180,9 +200,11 @@ fn two_halves_that_both_wrote_merge_under_readers_and_writers() {
     fleet.converge();
     let expected = json!([[1, "minor", "major"], [4, bumps, "none"]]);
     assert_eq!(major.rows("SELECT * FROM items WHERE id <= 4"), expected);
-    eventually("each half has counted its snapshot", || {
-        [&minor, &major].iter().all(|node| counter(node, "snapshots_installed") > 0)
-    });
+    if needs_snapshots {
+        eventually("each half has counted its snapshot", || {
+            [&minor, &major].iter().all(|node| counter(node, "snapshots_installed") > 0)
+        });
+    }
     assert_eq!(file.query_row("PRAGMA integrity_check", [], |row| row.get(0)), Ok("ok".to_owned()));
 
     fleet.kill("n2").unwrap();

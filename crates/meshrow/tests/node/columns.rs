@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::catch_up::{counter, write_much};
+use crate::catch_up::{await_dropped_pushes, counter, write_much};
 use crate::harness::{TestFleet, eventually};
 
 #[test]
@@ -84,6 +84,7 @@ fn change_beside_a_cut_off_writer(fleet: &TestFleet, bulk: u64) {
     node.write("INSERT INTO t (id, state) VALUES (4, NULL)").ok();
     write_much(&apart, 10_000, bulk);
     write_much(&node, 20_000, bulk);
+    await_dropped_pushes(fleet);
     fleet.kill("n1").and_then(|_| fleet.start("n1")).and_then(|_| fleet.heal()).unwrap();
     fleet.converge();
     let rows = json!([

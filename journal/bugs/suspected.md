@@ -21,5 +21,4 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Wrong answer | During an upgrade, only upgraded nodes list one internal index in `sqlite_schema`. | |
 | Hang | After a flood, a node whose storage recovered behind a one-way link got no new rows until the heal. | [one-way links](lost_push_on_one_way_link_stalls_origin.md) |
 | Hang | With one voter of five down, two that restarted at new addresses blocked schema changes. 0.4.0 does the same. | |
-| Waste | In CI beside other load, a node that had missed 2 MB received 3.05 MB, so `a_running_node_that_was_cut_off_gets_what_it_missed_by_one_way_only` failed. | [needless snapshots](connected_peer_takes_needless_snapshot.md) |
-| Delay | In the same run, a migration timed out and `pgbench` got `overloaded`. One half of a merge also matched without the snapshot that its test expects. None of that is traced. | |
+| Delay | In CI beside other load, a migration timed out and `pgbench` got `overloaded`. None of that is traced. | |

@@ -75,7 +75,7 @@ A model that had not written the change compared each test with its old form, by
 | The file levels off under churn | Restored | As strict |
 | The WAL between large writes | Back to 64 MiB, after [a fix](bugs/long_commits_keep_the_wal_from_starting_over.md) | As strict |
 | A refused body of 250 MB | Restored, after [a fix](bugs/slow_sender_gets_a_reset.md) | As strict |
-| A file that shrinks under reads | Restored. [The wait that it hid](bugs/compact_beside_reads_shrinks_nothing.md) is open | As strict |
+| A file that shrinks under reads | Restored, and [the wait that it hid](bugs/compact_beside_reads_shrinks_nothing.md) is fixed | As strict |
 | A log's disk fills under a running node | Restored, with [a fix](bugs/log_gives_its_room_away.md) | Stricter |
 | The order of two slow writes | Restored | As strict, but on the newer statements |
 | Greedy clients | Restored, but the endless sort may get the documented 408. It did in three of five runs on two cores | Slightly weaker |
@@ -179,6 +179,16 @@ meshrow bench bad-hour --nodes 6 --regions 3 --rows 1M --large-rows 250k --gap 3
 | CPU-seconds in all | 862, 992, 955 | 1,214, 903, 1,112 |
 
 The host held back CPU in four of the six runs, so they say little. Between the two quiet ones, the new code took 5% more CPU, wrote 10% fewer rows in the retry loop, and was slower in the burst. By the medians it took 16% more CPU. We have not traced that to any one fix.
+
+On a quiet machine, 0.4.0 and bf15693c later ran [the whole bad hour](../docs/performance.md#the-bad-hour-on-six-nodes) alternately, and passed all checks. Calm and bursts had the same lag. These differed:
+
+| | 0.4.0, three runs | bf15693c, three runs |
+|---|---|---|
+| CPU-seconds. The first run also loads the rows | 2,575, 1,547, 1,536 | 2,537, 1,644, 1,632 |
+| An update of 1M rows is everywhere, s | 5.8, 5.7, 5.4 | 7.3, 6.7, 6.5 |
+| Copies match after a node's death, s | 3.0, 3.0, 3.1 | 4.0, 4.3, 3.8 |
+| Three sides match, s | 11.8, 10.4, 9.8 | 12.2, 12.8, 11.9 |
+| Most memory, MB | 294, 244, 237 | 294, 307, 329 |
 
 0.4.0 and a59e7b07 also ran [the calm benchmark on 60 nodes](../docs/performance.md#calm-on-60-nodes) alternately, each run with a new seed. Every run passed all its checks.
 

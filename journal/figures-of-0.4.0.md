@@ -48,6 +48,27 @@ Times are in ms, and each cell has the three turns.
 | Death | 5,755; 4,863; 4,931 | 514; 459; 316 | 18; 21; 20 | 7.6; 6.7; 7.0 |
 | Split | 65,058; 58,371; 55,521 | 865; 631; 437 | 14; 18; 17 | 67; 60; 57 |
 
+The host held back much CPU in two runs of 0.4.0, and in one of 0.3.0. So compare runs with a similar figure in the first row.
+
+| Measure | Target | 0.4.0: run 1 | 2 | 3 | 0.3.0: run 1 | 2 | 3 |
+|---|---|---|---|---|---|---|---|
+| CPU that the host held back, s | | 2,305 | 78 | 1,044 | 12 | 917 | 21 |
+| Small writes' p99 lag in calm, s | 0.25 | 0.13 | 0.12 | 0.13 | 0.12 | 0.13 | 0.12 |
+| In a burst of 60,000 rows/s | 0.25 | **10** | **1.5** | **5.5** | 5.6 | 26 | 5.8 |
+| As a node dies in such a burst | 0.25 | **7.3** | 0.20 | **0.47** | 5.8 | 4.9 | 4.9 |
+| Beside an update of 1M rows | 0.25 | **19** | 0.22 | 0.22 | 3.3 | 16 | 3.8 |
+| Beside a delete of 1M rows | 0.25 | **17** | 0.21 | **19** | 10 | 7.9 | 9.7 |
+| Beside a new index | 0.25 | **2.0** | 0.18 | **3.9** | 2.1 | 2.0 | 1.7 |
+| Beside a retry loop | 0.25 | 0.17 | 0.15 | 0.14 | 0.17 | 0.17 | 0.16 |
+| Longest acknowledgement beside 1M rows or an index, s | 0.15 | **0.33** | **0.19** | **0.69** | 20 | 18 | 21 |
+| Longest excess then, s | 0.15 | **21** | **0.25** | **21** | 11 | 19 | 11 |
+| The update is everywhere, against SQLite alone | 2× | **27×** | **3.9×** | **9.6×** | 16× | 22× | 17× |
+| p99 of 20,000 reads/s in calm, ms | 2 | **55** | **2.4** | **165** | 3.6 | 158 | 2.7 |
+| In the worst phase | 2 | **21,257** | **272** | **14,754** | 77 | 2,508 | 56 |
+| Longest read, ms | 50 | **21,372** | **314** | **14,914** | 211 | 2,736 | 541 |
+| Three sides match after 1.5M conflicting changes, s | 10 | **57** | **20** | **77** | 67 | 60 | 57 |
+| Most memory, MB | 256 | **321** | **296** | **394** | 492 | 582 | 476 |
+
 The benchmark named the shared disk as a bottleneck in nine of c2e3777's 24 phases, among them all three splits, and in none of 0.3.0's. It named its driver in two and three.
 
 ### What this does not show

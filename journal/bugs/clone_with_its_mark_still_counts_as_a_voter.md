@@ -10,7 +10,12 @@ The booted node serves the deleted row, with no warning. A clone of the disk alo
 **Why it is not fixed.** Take a second history: the fourth voter's process is killed at the moment of the copy, and restarts at the new address. Every node on the small side sees the same in both.
 In the second, four voters of seven run on their own disks, and the manual says that the moved one [stays the same member](../../docs/operating/members.md#moving-a-node) and that they serve.
 
-**What a fix needs.** We weighed two, and built neither:
+If the clone keeps its original's address, no fix is possible. The second history is then that the fourth voter's machine was paused at the moment of the copy, and has resumed. Every disk, memory and address on the small side is the same, and four voters of seven must serve.
+
+**A failed attempt.** For a clone at a new address, we counted no voter that has moved since the last seal, neither after a boot nor for staleness. The booted node then waited, as it should.
+But `a_bare_majority_with_a_moved_voter_serves_after_a_power_cut_once_that_one_is_trusted` failed. A peer cannot tell a voter that an operator has vouched for from a clone with a mark, and no seal passes while a voter is missing. So after an ordinary power cut, `--trust-disk` on the moved voter no longer let the rest serve. We undid it.
+
+**What else a fix could use.** We weighed two more, and built neither:
 
 - The other voters could agree to every change of address, as they do after a boot. A bare majority would then need an operator after a mere restart, which is [a bug of its own](restarts_at_new_addresses_wait_for_each_other.md). A clone that keeps its address behind a cut would still count.
 - The mark could hold something that changes when a machine is cloned, such as a hypervisor's generation id. A copy of a container's files changes no such thing.

@@ -6,6 +6,13 @@
 
 **Cause.** A node knows that its disk was old only from [a lost transaction of its own member](rolled_back_disk_says_nothing.md). It had made none since the image. With 15 s before the power cut, the warning came.
 
-**Still open.** No fix has been tried. The write's author could remember who confirmed it, and tell that member. That takes a new message. The rows are right after the heal.
+**Still open, and no fix can cover every case.** Take two histories, in both of which a peer sends a delete and the node then loses power:
+
+1. The delete arrives, and a client reads its result. The power fails before any frame from the node has reached a peer. The node boots from an image that was taken just before the delete.
+2. The delete is lost on its way, and the node boots from its own disk.
+
+Afterwards every disk and every memory in the fleet is the same in both. So a node that says that its disk was old in the first says so in the second, after a plain power cut. To tell them apart, a peer would have to record each write as shown before the node showed it. Reads would then wait for the network. A node can truly say only that its disk may be old, and status does.
+
+**A partial fix, which we did not build.** The author of a strict write could remember who confirmed it, and tell that member. That takes a new message, and misses other writes, and authors that restart. The rows are right after the heal.
 
 **Test.** `known_issue_that_an_image_that_lost_only_the_writes_of_others_never_says_so` is expected to fail.

@@ -12,6 +12,8 @@
 
 **Second fix.** With or without an eviction, only the nodes that met the other side knew of the fork, and `meshrow verify` could pass on the rest. From format 5, nodes tell their neighbours. A node believes that only of a sender whose decrees it shares, and uses it only to warn. The word lapses 30 s after the last sighting, or once the node that it names has come over.
 
-**Cost.** While a fork lasts, each node sends each neighbour one more message a second. Until an upgrade is complete, the word is not passed on.
+**Cost.** While a fork lasts, each node sends each neighbour one more message a second.
+
+**Still open.** Until an upgrade is complete, the word is not passed on, since 0.4.0 can neither read it nor pass it on. `images::known_issue_during_an_upgrade_a_node_that_has_not_met_the_other_side_does_not_warn` is expected to fail.
 
 **Tests.** `images::after_an_eviction_sides_that_have_retired_each_other_both_warn` and `images::a_node_that_has_not_met_the_other_side_of_a_fork_warns_too`. In the simulator, `forks::the_word_of_a_fork_reaches_nodes_that_cannot_meet_the_other_side_and_ends_with_it`.

@@ -262,6 +262,7 @@ impl Place {
                 | Action::Preview { .. }
                 | Action::JoinAnew
                 | Action::GoOnAs(_)
+                | Action::Restart
                 | Action::CatchingUp(_)
                 | Action::MayPrune(_)
                 | Action::Hindered(_)

@@ -25,6 +25,7 @@ impl Engine {
             self.inbox.expire(steady, self.anti_entropy.is_gaining(steady), &mut self.node.out);
             self.review_state(now);
             self.follow_order(now);
+            self.review_refusal();
             self.spreading.review_pruning(&mut self.node, &self.anti_entropy, steady);
             self.repeats.step(&mut self.node, steady);
             if self.node.is_ready() {

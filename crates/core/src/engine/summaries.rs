@@ -43,6 +43,12 @@ impl Engine {
         if verdict == PeerVerdict::TooEarly || is_giving_way && !forked {
             return;
         }
+        // So would a peer that can know of no retirement.
+        if self.fork.needs_proof(&self.node)
+            && self.node.durable.decree_digest(summary.decree) == Some(summary.decree_digest)
+        {
+            return;
+        }
         let around = surroundings(&self.inbox, &self.node.nearest, &self.node, &self.startup);
         if self.anti_entropy.on_summary(now.steady, from, summary, &around) {
             self.look_for_donors(now.steady, from);
@@ -151,6 +157,13 @@ impl Engine {
     pub(super) fn follow_order(&mut self, now: Now) {
         if let Some(donor) = self.fork.ordered_donor(&self.node) {
             self.on_disowned(now, donor, true);
+        }
+    }
+
+    /// An expelled run never answers again, so going back to its own side takes a new one.
+    pub(super) fn review_refusal(&mut self) {
+        if self.fork.is_refusal_void(&self.node) {
+            self.node.out.act(Action::Restart);
         }
     }
 

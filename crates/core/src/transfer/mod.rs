@@ -52,6 +52,8 @@ pub struct Site {
     pub neighbours: Vec<Address>,
     /// A member on the other side of a fork, if an operator has ordered this node over to that side.
     pub gives_way_to: Option<MemberId>,
+    /// Only a peer's refusal to connect has expelled it, so an offer must itself show that its state must go.
+    pub needs_proof: bool,
 }
 
 /// The most that a node sends of images, in bytes a second. Zero means no limit.
@@ -394,7 +396,7 @@ impl Transfer {
         let is_overruled = may_be_kept
             && fetch.site.gives_way_to.is_some_and(|it| offer.fleet_state.member(it).is_some());
         let expelled = fetch.expelled || self.state == State::Expelled || is_overruled;
-        let plan = offer.plan(held, self.me, expelled);
+        let plan = offer.plan(held, self.me, expelled && !fetch.site.needs_proof);
         let is_forked = held.has_forked(&offer.fleet_state);
         // The member that gave the order may have left its side since.
         let is_ordered_side = is_overruled || is_forked && may_be_kept;
@@ -418,6 +420,7 @@ impl Transfer {
                 false
             }
             Install::Refuse(_) => false,
+            Install::Merge(_) if fetch.site.needs_proof => false,
             Install::Merge(_) => offer.fleet_state.is_ahead_anywhere(held),
             Install::Replace
                 if !expelled

@@ -171,6 +171,7 @@ impl Net {
             region: self.nodes[at].region.to_string(),
             neighbours,
             gives_way_to: None,
+            needs_proof: false,
         };
         (donors.into_iter().map(address).collect(), site)
     }

@@ -192,8 +192,8 @@ impl Host {
                     self.node.change_gate(Gate::evicted);
                     running.handle(Event::LeftOut);
                 }
-                Some((_, Refusal::Retired(member))) if member == running.member.0 => {
-                    running.handle(Event::LeftOut);
+                Some((peer, Refusal::Retired(member))) if member == running.member.0 => {
+                    running.handle(Event::TurnedAway(peer));
                 }
                 Some((peer, Refusal::Forked(member))) => {
                     running.handle(Event::Forked(peer, MemberId(member)));
@@ -415,6 +415,7 @@ impl Host {
                     | Action::SaveVote(_)
                     | Action::JoinAnew
                     | Action::GoOnAs(_)
+                    | Action::Restart
                     | Action::Snapshot { .. }
                     | Action::Sequel(_)
                     | Action::Publish

@@ -66,7 +66,11 @@ impl World {
             self.later(from, delay, Step::Engine(forked));
         } else if is_out && own.is_none() {
             self.count("connection: tells a node that it is out");
-            self.later(from, delay, Step::Engine(Event::LeftOut));
+            let event = match its {
+                Some(Distrust::Evicted) => Event::LeftOut,
+                _ => Event::TurnedAway(address(to)),
+            };
+            self.later(from, delay, Step::Engine(event));
         }
         let is_retired = matches!(its, Some(Distrust::Retired(_)));
         if (own.is_none() || sees_fork) && is_retired && self.is_across_fork(from, to) {
@@ -82,7 +86,8 @@ impl World {
 
     fn is_across_fork(&self, retired: Host, judge: Host) -> bool {
         let side = self.disk(retired).fleet_state.side_of(self.disk(retired).member);
-        side.is_some_and(|it| self.disk(judge).fleet_state.is_retired_across_fork(it))
+        !self.settings.handshakes_hide_forks
+            && side.is_some_and(|it| self.disk(judge).fleet_state.is_retired_across_fork(it))
     }
 
     /// The operator gives one only where the manual calls for it: to a node that is empty, or whose key is

@@ -189,6 +189,10 @@ impl World {
             Step::Engine(event) => self.handle(host, event),
             Step::Tick(at) if at == self.run_mut(host).tick_at => self.tick(host),
             Step::Tick(_) => {}
+            Step::Restart => {
+                self.kill(host);
+                self.boot(host);
+            }
             Step::JoinAnew(member) => self.join_anew(host, member),
             Step::Prepared => self.on_prepared(host),
             Step::Sync => self.sync(host),
@@ -307,6 +311,7 @@ impl World {
             }
             Action::Sequel(txns) => self.later(host, HANDOFF, Step::Snapshots(Chore::Sequel(txns))),
             Action::Publish => self.later(host, HANDOFF, Step::Snapshots(Chore::Publish)),
+            Action::Restart => self.later(host, HANDOFF, Step::Restart),
             Action::Left => self.later(host, 0, Step::Left),
             Action::JoinAnew => self.later(host, HANDOFF, Step::JoinAnew(None)),
             Action::GoOnAs(member) => self.later(host, HANDOFF, Step::JoinAnew(Some(member))),

@@ -78,6 +78,8 @@ pub struct Settings {
     pub waits_for_voters: bool,
     /// Nodes boot as those of version 0.4.0 do. The others must survive the runs that images then begin.
     pub takes_stale_word: bool,
+    /// As with version 0.4.0, a handshake shows no fork.
+    pub handshakes_hide_forks: bool,
     /// How many in a hundred of the crashes and restored disks take the machine's memory with them.
     pub reboots: u64,
     /// The operator vouches for every old or cloned disk, which the protocol must then survive.
@@ -111,6 +113,7 @@ impl Default for Settings {
             silence_limit: None,
             waits_for_voters: false,
             takes_stale_word: false,
+            handshakes_hide_forks: false,
             reboots: 0,
             trusts_images: true,
             trusts_disks: false,
@@ -171,6 +174,7 @@ enum Step {
     Sync,
     Prepared,
     JoinAnew(Option<MemberId>),
+    Restart,
     Prune,
     Left,
     Snapshots(transfer::Chore),

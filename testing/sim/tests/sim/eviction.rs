@@ -178,3 +178,39 @@ fn a_machine_that_is_retired_already_can_be_evicted_before_or_after_the_seal() {
         });
     }
 }
+
+#[test]
+fn members_that_a_refusal_has_stopped_give_up_their_state_only_if_the_fleet_has_not_forked() {
+    for has_forked in [true, false] {
+        play(4, |world| {
+            world.settings.handshakes_hide_forks = true;
+            evict(world, 3)?;
+            world.destroy(3);
+            world.run(20 * SECOND)?;
+            let members = |world: &World| [0, 1].map(|host| world.disk(host).member);
+            let before = members(world);
+            crate::orders::fork_off(world, 2)?;
+            if has_forked {
+                world.must_change_schema(0)?;
+            }
+            world.commit(0, Upsert(1, 7))?;
+            // n1 goes on for a while, and must not serve as n0's donor.
+            world.heal();
+            world.network.cut([1].into(), [2].into(), true);
+            world.until("refused", |world| !world.answers(0))?;
+            world.run(10 * SECOND)?;
+            world.heal();
+            world.until("refused", |world| !world.answers(1))?;
+            world.issue_ticket()?;
+            world.until("back", |world| world.answers(0) && world.answers(1))?;
+            world.run(10 * SECOND)?;
+            assert_eq!(world.holders(7).len(), if has_forked { 2 } else { 0 });
+            if has_forked {
+                assert_eq!(members(world), before);
+                assert!((0..3).all(|host| world.knows_of_a_fork(host)));
+                before.into_iter().for_each(|member| world.overrule(2, member));
+            }
+            Ok(())
+        });
+    }
+}

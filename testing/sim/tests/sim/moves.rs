@@ -1,7 +1,8 @@
 //! Disks that boot at other addresses, with no copy left behind.
 
+use meshrow_core::consensus::Refusal;
 use meshrow_core::control::Decree;
-use meshrow_core::ids::SECOND;
+use meshrow_core::ids::{Micros, SECOND};
 use meshrow_sim::disk::Disk;
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Pad, Upsert};
@@ -416,5 +417,61 @@ fn a_member_that_waits_for_the_voters_hears_those_that_are_moving() {
         world.boot(0);
         world.run(2 * SECOND)?;
         start_all(world)
+    });
+}
+
+/// With one voter of five down, the processes of two more restart at new addresses, this far apart.
+fn restart_two_elsewhere(world: &mut World, gap: Micros) -> Outcome {
+    world.kill(4);
+    for host in [2, 3] {
+        let moved = world.add_host();
+        world.kill(host);
+        world.renumber(host, moved);
+        world.boot(moved);
+        world.run(gap)?;
+    }
+    world.run(30 * SECOND)
+}
+
+#[test]
+fn two_voters_may_restart_in_turn_at_new_addresses_while_one_of_five_is_down() {
+    play(5, |world| {
+        restart_two_elsewhere(world, 5 * SECOND)?;
+        world.must_change_schema(0)
+    });
+}
+
+/// They could be clones, whose originals go on deciding with the fifth.
+#[test]
+fn two_voters_that_restart_together_at_new_addresses_vote_only_once_the_fifth_is_back() {
+    play(5, |world| {
+        restart_two_elsewhere(world, 0)?;
+        assert!([0, 1, 5, 6].iter().all(|host| world.answers(*host)));
+        let request = world.change_schema(0);
+        let reply = world.reply_to(request)?;
+        assert!(matches!(reply, Some(Err(Refusal::NoMajority { .. }))), "{reply:?}");
+        world.start(4)?;
+        world.must_change_schema(0)
+    });
+}
+
+/// To n0, n1 and the clones, this is the history of the test above.
+#[test]
+fn clones_of_two_voters_with_their_marks_fork_nothing_while_the_originals_decide_with_the_fifth() {
+    play(5, |world| {
+        world.isolate(&[2, 3, 4]);
+        let clones = [2, 3].map(|host| {
+            let clone = world.add_host();
+            world.clone_with_memory(host, clone);
+            world.boot(clone);
+            clone
+        });
+        world.must_change_schema(2)?;
+        world.run(30 * SECOND)?;
+        let request = world.change_schema(0);
+        let reply = world.reply_to(request)?;
+        assert!(matches!(reply, Some(Err(Refusal::NoMajority { .. }))), "{reply:?}");
+        clones.into_iter().for_each(|clone| drop(world.destroy(clone)));
+        Ok(())
     });
 }

@@ -9,8 +9,9 @@ use meshrow_sim::world::World;
 use crate::stage::{Outcome, Stage, play};
 
 /// The host is cut off, and retires all the others by force.
-fn fork_off(world: &mut World, host: Host) -> Outcome {
-    let others = world.hosts().filter(|it| *it != host).map(|it| world.disk(it).member);
+pub fn fork_off(world: &mut World, host: Host) -> Outcome {
+    let others =
+        world.living().into_iter().filter(|it| *it != host).map(|it| world.disk(it).member);
     let others = Vec::from_iter(others);
     world.isolate(&[host]);
     let request = world.force(host);
@@ -84,5 +85,27 @@ fn a_member_that_has_lost_the_node_that_ordered_it_joins_no_third_side() {
         world.until("back", |world| world.answers(4))?;
         assert_eq!(world.disk(4).schema, world.disk(1).schema);
         [lost, third].into_iter().try_for_each(|member| world.must_retire(1, member))
+    });
+}
+
+/// Its seeds are the old addresses too, and the kept side has no reason to call a retired member.
+#[test]
+#[should_panic(expected = "not yet with the side that has moved")]
+fn known_issue_an_ordered_member_does_not_find_a_kept_side_that_has_moved() {
+    play(5, |world| {
+        fork_off(world, 4)?;
+        world.must_change_schema(0)?;
+        world.heal();
+        world.until("known", |world| world.hosts().all(|host| world.knows_of_a_fork(host)))?;
+        world.retire(0, world.disk(4).member);
+        world.just_until(|world| world.state(4) == Some(State::Expelled))?;
+        for host in 0..4 {
+            let moved = world.add_host();
+            world.kill(host);
+            world.renumber(host, moved);
+        }
+        world.heal();
+        world.until("moved", |world| (5..9).all(|host| world.answers(host)))?;
+        world.until("with the side that has moved", |world| world.answers(4))
     });
 }

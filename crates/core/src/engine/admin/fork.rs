@@ -41,6 +41,8 @@ pub struct Fork {
     order: Option<((Address, MemberId), Micros)>,
     /// The members that are to give way to this node: the time of day of each order, and until when.
     overruled: BTreeMap<MemberId, (Micros, Micros)>,
+    /// The latest peer to refuse this member as retired, if nothing else has expelled it.
+    turned_away_by: Option<Address>,
 }
 
 impl Fork {
@@ -59,6 +61,26 @@ impl Fork {
     pub fn ordered_donor(&self, node: &Node) -> Option<Address> {
         let (peer, _) = self.order?;
         (node.state == State::Expelled || self.is_on_other_side(peer)).then_some(peer.0)
+    }
+
+    pub fn on_turned_away(&mut self, node: &Node, by: Address) {
+        let is_member = node.state != State::Expelled && node.durable.has_started(node.member);
+        if is_member || self.turned_away_by.is_some() {
+            self.turned_away_by = Some(by);
+        }
+    }
+
+    /// Whether only a refusal says that this member is retired. That may come from across a fork, so
+    /// the node stops answering, but keeps its state until a donor's decrees show that it must go.
+    pub fn needs_proof(&self, node: &Node) -> bool {
+        self.turned_away_by.is_some()
+            && self.order.is_none()
+            && !node.durable.is_retired(node.member)
+    }
+
+    /// Whether that refusal has proved to come from across a fork.
+    pub fn is_refusal_void(&self, node: &Node) -> bool {
+        self.needs_proof(node) && self.turned_away_by.is_some_and(|by| self.peers.contains_key(&by))
     }
 
     /// Whether an operator has ordered that member to this node's side.

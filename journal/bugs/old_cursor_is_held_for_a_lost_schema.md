@@ -6,8 +6,10 @@
 
 **Cause.** Our own fix that holds a feed while its cursor's schema is ahead of the node's. The gap that ends such a hold needs the time by which the cursor's origins had begun. A cursor of 0.4.0 has none, and never gained one.
 
-**Fix.** A node that knows all of a cursor's origins gives it that time.
+**Fix.** The first upgraded node that reads such a cursor gives it the present time, since its origins began before it was issued. The `gap` comes with the first seal after that.
 
-**What remains.** A cursor that covered the lost run before any upgraded node could complete it is still held. If that run changed no schema, the feed goes on with no `gap`. Nothing in the cursor tells a lost run from one that has yet to arrive.
+**Wrong guess.** At first only a node that knew all of the cursor's origins completed it, which left out a cursor that already covered a lost run. We thought that nothing could tell that run from one that has yet to arrive. A later seal does.
 
-**Test.** `a_cursor_that_began_on_0_4_0_meets_that_gap_too`. It fails without the fix. `known_issue_that_a_cursor_of_0_4_0_which_already_covers_a_lost_run_meets_no_gap` shows what remains.
+**Cost.** Until that seal the feed goes on, or is held. A run whose clock was ahead may cause a needless `gap` on a node that has yet to hear of it.
+
+**Tests.** `a_cursor_that_began_on_0_4_0_meets_that_gap_too` and `a_cursor_of_0_4_0_that_already_covers_that_run_meets_a_gap`.

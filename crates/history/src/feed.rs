@@ -96,16 +96,10 @@ impl Cursor {
         Self { fleet, floor, schema_number: fleet_state.schema_number(), versions, begun_by }
     }
 
-    /// Gives a cursor of 0.4.0 the time that it lacks, once a node knows all of its origins.
-    pub fn complete(&mut self, fleet_state: &FleetState) {
-        if self.begun_by.is_none() && !self.has_origin_unknown_to(fleet_state) {
-            let named = fleet_state.write_times().filter(|it| self.versions.contains_key(&it.0));
-            self.begun_by = Self::at(fleet_state).begun_by.max(named.map(|it| it.1).max());
-        }
-    }
-
-    fn has_origin_unknown_to(&self, fleet_state: &FleetState) -> bool {
-        self.versions.keys().any(|&id| fleet_state.version(id) == 0)
+    /// Gives a cursor of 0.4.0 the time that it lacks. It was issued before `now`, so its origins had
+    /// begun by then. One whose clock ran ahead can only cause a needless gap.
+    pub fn complete(&mut self, fleet_state: &FleetState, now: Micros) {
+        self.begun_by.get_or_insert(now.max(fleet_state.clock()));
     }
 
     /// The number of the decree that made the last schema which it has passed.
@@ -234,8 +228,7 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "it is held")]
-    fn known_issue_that_a_cursor_of_0_4_0_which_already_covers_a_lost_run_meets_no_gap() {
+    fn a_cursor_of_0_4_0_which_already_covers_a_lost_run_meets_a_gap_at_the_next_seal() {
         let (mut author, mut kept) = (Author::new(OriginId(1)), FleetState::default());
         let (name, region, http) = Default::default();
         let info = MemberInfo { name, region, address: ([127, 0, 0, 1], 1).into(), http };
@@ -244,6 +237,9 @@ mod tests {
         let mut cursor = Cursor::at(&kept);
         cursor.versions.insert(OriginId(2), 2);
         cursor.schema_number += 1;
+        let mut old = Cursor { begun_by: None, ..cursor.clone() };
+        old.complete(&kept, 2);
+        assert!(old.goal(&kept).is_ok(), "the run may yet arrive");
         for time in [5, 10, 15] {
             kept.apply(&author.control(&kept, time, Control::Report(kept.report())).unwrap());
         }
@@ -251,9 +247,6 @@ mod tests {
         let seal = Control::Decree { number: kept.decree_number() + 1, decree: Decree::Seal(seal) };
         kept.apply(&author.control(&kept, 20, seal).unwrap());
         assert_eq!(cursor.goal(&kept).err(), Some(Gap::Stranded));
-
-        let mut old = Cursor { begun_by: None, ..cursor };
-        old.complete(&kept);
         assert_eq!(old.goal(&kept).err(), Some(Gap::Stranded), "it is held");
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::io::{BufRead, BufReader};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meshrow_client::{Changes, Client, FeedEvent, Transaction};
 use meshrow_history::feed::Cursor;
@@ -249,19 +249,40 @@ fn a_cursor_that_covers_a_run_which_the_fleet_never_heard_of_meets_a_gap() {
     assert_lost_run_is_a_gap(cursor_of);
 }
 
+/// It leaves out what that release's cursors lack.
+fn cursor_of_0_4_0(node: &Http) -> String {
+    let fields = postcard::to_stdvec(&cursor_of(node).parse::<Cursor>().unwrap()).unwrap();
+    postcard::from_bytes::<Cursor>(&fields).unwrap().to_string()
+}
+
+#[test]
+fn a_cursor_of_0_4_0_that_already_covers_that_run_meets_a_gap() {
+    let (fleet, from) = with_a_lost_run(cursor_of_0_4_0);
+    let node = fleet.n(0);
+    let mut feed = lines(&node, &from);
+    // Each write brings another seal.
+    let deadline = Instant::now() + Duration::from_mins(2);
+    let gap = feed.find(|line| {
+        assert!(Instant::now() < deadline, "the feed went on");
+        if line["resume"].is_object() {
+            node.write("REPLACE INTO items VALUES (0, random())").ok();
+        }
+        line["gap"].is_object()
+    });
+    assert!(gap.unwrap()["gap"]["reason"].as_str().unwrap().contains("left out"));
+}
+
 #[test]
 fn a_cursor_that_began_on_0_4_0_meets_that_gap_too() {
     assert_lost_run_is_a_gap(|node| {
-        // This leaves out what that release's cursors lack.
-        let fields = postcard::to_stdvec(&cursor_of(node).parse::<Cursor>().unwrap()).unwrap();
-        let old: Cursor = postcard::from_bytes(&fields).unwrap();
+        let old = cursor_of_0_4_0(node);
         node.write("INSERT INTO items VALUES (2, 0)").ok();
         let mut cursors = lines(node, &format!("from={old}")).filter(|it| it["resume"].is_object());
         cursors.nth(1).unwrap()["resume"]["from"].as_str().unwrap().to_owned()
     });
 }
 
-fn assert_lost_run_is_a_gap(cursor_of: fn(&Http) -> String) {
+fn with_a_lost_run(cursor_of: fn(&Http) -> String) -> (TestFleet, String) {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(0);
     fleet.partition("n2").unwrap();
@@ -272,6 +293,12 @@ fn assert_lost_run_is_a_gap(cursor_of: fn(&Http) -> String) {
     let retire = || node.post("/v1/members/n2/retire?disk_lost=true", "").status == 200;
     eventually("it is retired", retire);
     await_pruning(&node);
+    (fleet, from)
+}
+
+fn assert_lost_run_is_a_gap(cursor_of: fn(&Http) -> String) {
+    let (fleet, from) = with_a_lost_run(cursor_of);
+    let node = fleet.n(0);
     node.write("INSERT INTO items VALUES (0, 0)").ok();
     let gap = story(lines(&node, &from)).1.expect("the feed went on");
     assert!(gap["reason"].as_str().unwrap().contains("left out"), "{gap}");

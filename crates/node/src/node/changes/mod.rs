@@ -158,9 +158,9 @@ impl Consumer {
     async fn follow(&mut self) -> Result<std::convert::Infallible, End> {
         let (node, mut has_moved) = (self.node.clone(), false);
         loop {
-            let committed = node.0.disk.next_commit();
+            let (committed, now) = (node.0.disk.next_commit(), node.now());
             let goal = node.0.disk.with_fleet_state(|fleet_state| {
-                self.cursor.complete(fleet_state);
+                self.cursor.complete(fleet_state, now);
                 self.cursor.goal(fleet_state)
             });
             // A node that is being rebuilt knows less than it did, which is no gap.

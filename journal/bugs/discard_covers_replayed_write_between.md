@@ -8,6 +8,6 @@
 
 **Fix.** The decree's spans leave out what the node has replayed.
 
-**Limit.** The fleet keeps the spans for good, so a discard that would need over 256 still takes one for each origin.
+**A later fix** covers [a discard of over 256 spans](long_discard_still_covers_replayed_writes.md).
 
-**Test.** `a_discard_leaves_out_a_replayed_write_between_two_skipped_ones`. `known_issue_that_a_discard_of_over_256_spans_covers_the_replayed_writes_between_them` shows the limit.
+**Test.** `a_discard_leaves_out_a_replayed_write_between_two_skipped_ones`.

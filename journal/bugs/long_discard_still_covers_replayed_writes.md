@@ -6,11 +6,10 @@
 
 **Cause.** [A discard leaves out replayed writes](discard_covers_replayed_write_between.md) only while that takes at most 256 spans. The author believes the wider span before it looks for replays.
 
-**Still open.** We weighed two fixes, and tried neither.
+**Fix.** A discard never widens its spans. It passes one decree for each 256.
 
-| Fix | What it needs |
-|---|---|
-| Lift the limit | Another bound, since the fleet's state keeps every span for good |
-| The author first looks for replays in its log | That waits for the writer, but the list is also opened at start-up and by the salvage. It helps only while the log has the replays |
+**Cost.** The fleet keeps every span for good, at 24 bytes each. So a discard of over 8,192 spans is refused. In format 4 the fleet remembers only 1,024, and a discard of over 256 is refused until the upgrade is complete. Neither refusal has a test.
 
-**Test.** `known_issue_that_a_discard_of_over_256_spans_covers_the_replayed_writes_between_them`.
+**Not chosen.** The author could first look for replays in its log. That helps only while the log has them.
+
+**Test.** `a_discard_of_over_256_spans_leaves_out_the_replayed_writes_between_them`.

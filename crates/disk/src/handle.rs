@@ -323,7 +323,7 @@ impl Disk {
     pub fn discard_stranded(
         &self,
         stamps: &[HlcTimestamp],
-        announce: impl FnOnce(Vec<meshrow_core::control::Span>) -> Result<(), ApiError>,
+        announce: impl FnMut(Vec<meshrow_core::control::Span>) -> Result<(), ApiError>,
     ) -> Result<(), ApiError> {
         self.with_stranded(|stranded| stranded.discard(stamps, announce))
     }

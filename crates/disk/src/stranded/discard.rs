@@ -10,8 +10,10 @@ use meshrow_model::{ApiError, Code};
 use super::{Fate, Stranded, plain, stamp_of, stamps};
 use crate::Error;
 
-/// The fleet keeps a discard's spans for good, so past this many it gets just one for each origin.
-const MAX_SPANS: usize = 256;
+/// The most spans in one decree. Before format 5 that is all, since more would push others out.
+const SPANS_AT_ONCE: usize = 256;
+/// The most in one discard, since the fleet keeps them for good.
+const MAX_SPANS: usize = 32 * SPANS_AT_ONCE;
 
 impl Stranded<'_> {
     /// Oldest first.
@@ -22,7 +24,7 @@ impl Stranded<'_> {
     pub fn discard(
         &self,
         stamps: &[HlcTimestamp],
-        announce: impl FnOnce(Vec<Span>) -> Result<(), ApiError>,
+        announce: impl FnMut(Vec<Span>) -> Result<(), ApiError>,
     ) -> Result<(), ApiError> {
         self.forget_replayed(&self.already_replayed()?)?;
         let listed: HashSet<_> = self.stamps()?.into_iter().collect();
@@ -32,7 +34,20 @@ impl Stranded<'_> {
                          delivered, and have taken effect. See `meshrow stranded list` for what is left";
             return Err(ApiError::new(Code::Conflict, error));
         }
-        announce(self.spans_to_discard(stamps).map_err(plain)?)?;
+        let spans = self.spans_to_discard(stamps).map_err(plain)?;
+        let most = if fleet.has_format_5() { MAX_SPANS } else { SPANS_AT_ONCE };
+        if fleet.has_format_4() && spans.len() > most.max(Span::around(stamps).len()) {
+            let remedy = match spans.len() {
+                ..=MAX_SPANS => "First upgrade every member",
+                _ => "To give them up, delete stranded.db on each node that lists them",
+            };
+            let error = format!(
+                "nothing was discarded: these writes alternate over {most} times with replayed \
+                 ones. {remedy}"
+            );
+            return Err(ApiError::new(Code::TooLarge, error));
+        }
+        spans.chunks(SPANS_AT_ONCE).map(Vec::from).try_for_each(announce)?;
         Ok(self.forget(stamps, Fate::Discarded).map_err(plain)?)
     }
 
@@ -49,7 +64,7 @@ impl Stranded<'_> {
             let own = Vec::from_iter(stamps.iter().copied().filter(|it| it.origin == origin));
             spans.extend(own.chunk_by(|a, b| before(a) == before(b)).flat_map(Span::around));
         }
-        Ok(if spans.len() > MAX_SPANS { Span::around(stamps) } else { spans })
+        Ok(spans)
     }
 
     /// Drops what the fleet has discarded. What is left of a transaction that the log had lost is whole

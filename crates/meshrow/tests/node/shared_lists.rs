@@ -237,8 +237,7 @@ fn a_discard_leaves_out_a_replayed_write_between_two_skipped_ones() {
 }
 
 #[test]
-#[should_panic(expected = "the replayed write counts as discarded")]
-fn known_issue_that_a_discard_of_over_256_spans_covers_the_replayed_writes_between_them() {
+fn a_discard_of_over_256_spans_leaves_out_the_replayed_writes_between_them() {
     let fleet = TestFleet::up(5, 1);
     let (mate, author) = (fleet.n(2), fleet.n(3));
     fleet.converge();

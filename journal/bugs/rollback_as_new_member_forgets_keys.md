@@ -23,6 +23,8 @@ A node that has lost both `data.db` and `replies.db` takes its keys from there t
 
 **Still open for an empty disk.** In 36625aef a node that started empty refused too, and we undid that part. Once six nodes had each used more than their share, every disk that was replaced under its host's name refused all keyed writes for good. The only remedy was a new name, under which even its latest keys run again. So that was worse than the bug, which needs a retry after more than 1,000,000 later keyed writes.
 
+**Still open for an old copy** of the node's own directory. It refuses only if it lacks the oldest listed key of its name. But its own list is merged with the donor's, so it can know the oldest and lack later ones. A new test of the refusal found this, and is now `known_issue_an_old_copy_runs_a_dropped_key_again_if_its_own_list_has_an_older_one`. A fix would judge the donor's list alone, and has not been tried.
+
 **What remains.** Version 0.4.0 kept no trace of keys that left the list. Those run again on a new member, as they did before the upgrade.
 
 **Why the refusal cannot end.** Keys are opaque. Take a key of which no surviving disk has a trace. A history in which it was used, and one in which it is new, leave the same disks and send the same request.

@@ -97,6 +97,9 @@ fn recover_with(dir: &Directory, options: &Options, scan: PageScan) -> Result<Re
             (!replica.fleet_state.is_empty()).then_some("the identity file is missing or damaged")
         }
     };
+    if let Some(identity) = identity.as_ref().filter(|_| doubt.is_some()) {
+        note_copy_of(identity.member, &mut replica)?;
+    }
     let kept = identity.filter(|_| doubt.is_none()).map(|identity| identity.member);
     let member = kept.unwrap_or(MemberId(random_id()?));
     let is_member = replica.fleet_state.member(member).is_some();
@@ -114,6 +117,17 @@ fn recover_with(dir: &Directory, options: &Options, scan: PageScan) -> Result<Re
     let damage = damage.map(|at| format!("the log is damaged at {at}; that part is not served"));
     let (new_member, warning) = (kept.is_none(), doubt.or(damage));
     Ok(Recovered { replica, member, new_member, warning, rebuilding })
+}
+
+/// Notes whose idempotency keys a directory has, before it stops being `member`.
+fn note_copy_of(member: MemberId, replica: &mut Replica) -> Result<(), Error> {
+    let name = replica.fleet_state.name_of(member).filter(|_| replica.fleet_state.has_format_5());
+    if let Some(name) = name.map(str::to_owned) {
+        replica.begin()?;
+        replies::note_copy_of(&mut replica.db, &name)?;
+        replica.commit()?;
+    }
+    Ok(())
 }
 
 /// Refuses a SQLite file that is someone else's, before anything is written to it.

@@ -286,8 +286,7 @@ fn use_keys_beyond_the_share(fleet: &TestFleet) {
 }
 
 #[test]
-#[should_panic(expected = "cannot tell a new key")]
-fn known_issue_a_copy_of_a_peer_refuses_new_keys_if_the_fleet_has_dropped_some_of_its_name() {
+fn a_copy_of_a_peer_takes_new_keys_though_the_fleet_has_dropped_some_of_its_name() {
     let fleet = TestFleet::up(3, 1);
     fleet.n(2).write_keyed("own", "strict=true&timeout=90", INSERT).ok();
     write_until_both_logs_are_cut(&fleet, [0, 1]);
@@ -300,6 +299,38 @@ fn known_issue_a_copy_of_a_peer_refuses_new_keys_if_the_fleet_has_dropped_some_o
     fleet.n(2).await_health();
     let reply = fleet.n(2).write_keyed("new", "", RAISE);
     assert_eq!(reply.status, 200, "{}", reply.body);
+}
+
+/// n2 goes back to a copy of its own directory, in which these `edits` were made.
+fn assert_old_copy_refuses_a_dropped_key(edits: &[&'static str]) {
+    let fleet = TestFleet::up(3, 1);
+    let (node, home, old) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("old"));
+    node.write_keyed("first", "strict=true&timeout=90", INSERT).ok();
+    fleet.stop("n2").unwrap();
+    edit(&fleet, "n2", edits);
+    run("cp", "-aT", &home, &old);
+    fleet.start("n2").unwrap();
+    node.write_keyed("own", "strict=true&timeout=90", RAISE).ok();
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
+    use_keys_beyond_the_share(&fleet);
+    fleet.stop("n2").unwrap();
+    fs::remove_dir_all(&home).and_then(|()| fs::rename(&old, &home)).unwrap();
+    fleet.start("n2").unwrap();
+    node.await_health();
+    let reply = node.write_keyed("own", "", RAISE);
+    assert_ne!(reply.status, 200, "it ran again");
+    reply.refused(409, "conflict", "cannot tell a new key");
+}
+
+#[test]
+fn a_nodes_own_old_copy_refuses_a_dropped_key_if_it_lacks_the_oldest_that_is_listed() {
+    assert_old_copy_refuses_a_dropped_key(&["DELETE FROM _meshrow_keys"]);
+}
+
+#[test]
+#[should_panic(expected = "it ran again")]
+fn known_issue_an_old_copy_runs_a_dropped_key_again_if_its_own_list_has_an_older_one() {
+    assert_old_copy_refuses_a_dropped_key(&[]);
 }
 
 #[test]

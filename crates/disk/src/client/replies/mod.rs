@@ -70,6 +70,8 @@ const NAMESAKES: OwnQueue = OwnQueue {
 };
 /// The fingerprint of such a key.
 const OF_NAMESAKE: u128 = 1;
+/// Stands among those keys in a copied directory. Its note says which name the replies belong to.
+const COPY_OF: &str = "meshrow-copy-of";
 
 /// An idempotency key, with a hash of the statements that it was sent with.
 #[derive(Debug, Serialize, Deserialize)]
@@ -443,7 +445,10 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
         let list = used::UsedKeys::of(db.connection())?;
         let owners = list.with_former(vec![owner]);
         // A disk with no keys of its own is a new node's, or every replaced disk would refuse all keys.
-        let lacks_some = has_own && list.leaves_unjudged(&owners, db)?;
+        // So is a copy of a peer's.
+        let copy_of = take_copy_of(db)?;
+        let is_a_peers = copy_of.is_some_and(|it| !owners.contains(&it));
+        let lacks_some = has_own && !is_a_peers && list.leaves_unjudged(&owners, db)?;
         list.hand_to(&owners, key_of, db)?;
         return if lacks_some { refuse_unknown_keys(db) } else { Ok(()) };
     }
@@ -452,6 +457,22 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
     }
     db.push(&REPLIES, 1, vec![key.text.into(), Value::Blob(note.to_vec())])?;
     if note.len() > SMALL_BYTES { make_room_for(db, note) } else { Ok(()) }
+}
+
+/// Tells the next member's first start that the directory was a node's with this `name`, in the open batch.
+pub fn note_copy_of(db: &mut Database, name: &str) -> Result<(), Error> {
+    let owner = Value::Blob(used::owner_named(name).to_le_bytes().into());
+    Ok(db.push(&NAMESAKES, 1, vec![COPY_OF.to_owned().into(), owner])?)
+}
+
+/// Gives that name once, in the open batch.
+fn take_copy_of(db: &mut Database) -> Result<Option<used::Owner>, Error> {
+    let sql = "SELECT note FROM _meshrow_namesakes WHERE key = ? AND length(note) = 4";
+    let owner = db.connection().query_row(sql, [COPY_OF], |row| row.get(0)).optional()?;
+    if owner.is_some() {
+        db.push(&NAMESAKES, 1, vec![COPY_OF.to_owned().into(), Value::Blob(Vec::new())])?;
+    }
+    Ok(owner.map(used::Owner::from_le_bytes))
 }
 
 /// In the open batch.

@@ -10,6 +10,6 @@
 
 **Cost.** Without such proof, writes whose past has left the log are matched by names even if there was no fork. They then stay listed if the fleet has renamed their table.
 
-**What remains.** By reading, the fleet's schema is still used if neither the file nor the log shows the fork any more.
+**A later fix** covers [a fork that neither the file nor the log shows](salvage_after_fork_writes_to_another_table.md).
 
 **Test.** `a_forks_salvaged_write_keeps_its_table_though_the_log_lacks_its_schema_change`.

@@ -81,6 +81,11 @@ impl FleetState {
         self.decreed.landmarks.get(&number).map(|it| it.line)
     }
 
+    /// The same for any decree that is remembered.
+    pub fn short_digest(&self, number: u64) -> Option<u32> {
+        self.landmark(number).or_else(|| self.decree_digest(number).map(|it| it as u32))
+    }
+
     /// The last landmark up to that number, if this node is certain which that is.
     fn last_landmark(&self, number: u64) -> Option<(&u64, &Landmark)> {
         self.decreed.landmarks.range(..=number).next_back().filter(|(_, it)| it.own != UNKNOWN)

@@ -47,6 +47,9 @@ pub struct Identity {
     /// The last transaction of each open origin. Format 1 does not have it.
     #[serde(default)]
     last: Vec<(OriginId, u64)>,
+    /// The decree that made its schema and its latest, each with a short digest. 0.4.0 wrote none.
+    #[serde(default)]
+    decrees: Vec<(u64, u32)>,
     files: Files,
 }
 
@@ -171,7 +174,9 @@ impl Identity {
         let (fleet, held) = (fleet_state.fleet(), fleet_state.extent());
         let last = fleet_state.origins().iter().map(|(id, it)| (*id, it.version)).collect();
         let format = fleet_state.format().max(LEAST_FORMAT);
-        Self { format, member, fleet, log, held, last, files: Files::default() }
+        let numbers = [fleet_state.schema_number(), fleet_state.decree_number()].into_iter();
+        let decrees = numbers.filter_map(|it| Some((it, fleet_state.short_digest(it)?))).collect();
+        Self { format, member, fleet, log, held, last, decrees, files: Files::default() }
     }
 
     fn write(mut self, dir: &Path) -> io::Result<()> {
@@ -198,6 +203,12 @@ impl Identity {
     /// a peer.
     pub fn is_covered_by(&self, fleet_state: &FleetState) -> bool {
         self.last.iter().all(|&(origin, version)| fleet_state.contains(TxnId { origin, version }))
+    }
+
+    /// Whether each schema that the member had known is proven to be one of `fleet_state`'s.
+    pub fn shares_schema_with(&self, fleet_state: &FleetState) -> bool {
+        let is_shared = |&(number, line): &_| fleet_state.short_digest(number) == Some(line);
+        self.fleet == fleet_state.fleet() && self.decrees.iter().any(is_shared)
     }
 
     /// Whether the member is known to have held this transaction of an open origin.

@@ -273,7 +273,7 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &FleetState) -> Result<
     let old = OldTables::open(&folder.join(DB));
     let newer = old.as_ref().ok().and_then(Option::as_ref).map(|old| &old.basis);
     let newer = newer.filter(|old| old.catalog.version > live.catalog.version);
-    let forked = basis_of_fork(dir, folder, &live, fleet)?;
+    let forked = basis_of_fork(dir, (folder, identity.as_ref()), &live, fleet)?;
     // The log goes first, because it has whole transactions.
     let log = folder.join(LOG);
     if let (None, Some((_, descent))) = (newer, &forked) {
@@ -305,12 +305,12 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &FleetState) -> Result<
 /// If its catalog is lost, no write fits that schema.
 fn basis_of_fork(
     dir: &Directory,
-    folder: &Path,
+    (folder, identity): (&Path, Option<&Identity>),
     live: &Basis,
     fleet: &FleetState,
 ) -> Result<Option<(Basis, Descent)>, Error> {
     let Ok(Some((_, log))) = Log::peek(&folder.join(LOG)) else { return Ok(None) };
-    let descent = Descent::of(log, fleet);
+    let descent = Descent::of(log, identity, fleet);
     let conn = meshrow_store::open_to_salvage(&folder.join(DB)).ok();
     let catalog = match conn.map(|it| catalog_of_damaged(dir, &it)).transpose()?.flatten() {
         // A power cut may have taken the log's last schema changes from the file.
@@ -318,7 +318,7 @@ fn basis_of_fork(
             let follows = follows || catalog.version <= descent.shared_version;
             (!follows || descent.has_own_schema).then_some(catalog)
         }
-        None => (descent.has_forked || descent.has_own_schema).then(Catalog::default),
+        None => Some(Catalog::default()),
     };
     Ok(catalog.map(|catalog| (Basis { catalog, decree: None, ..*live }, descent)))
 }

@@ -10,6 +10,7 @@ use meshrow_log::Reader;
 use meshrow_schema::Change;
 
 use super::{Basis, keep_logged};
+use crate::directory::identity::Identity;
 use crate::{Directory, Error};
 
 /// What an old log shows of the schemas that it was written under.
@@ -20,41 +21,45 @@ pub struct Descent {
     shared: HashSet<HlcTimestamp>,
     /// Up to this version, the node's catalogs were the fleet's.
     pub shared_version: u64,
-    /// It has a decree that the fleet did not pass.
-    pub has_forked: bool,
     /// It has a schema change that the fleet is not known to have made.
     pub has_own_schema: bool,
 }
 
 impl Descent {
-    pub fn of(log: Reader, fleet: &FleetState) -> Self {
+    /// The `identity` that was set aside with the log stands in for what the log has lost.
+    pub fn of(log: Reader, identity: Option<&Identity>, fleet: &FleetState) -> Self {
+        let witness = identity.filter(|it| it.shares_schema_with(fleet));
         let (mut shared, mut reached) = (HashSet::new(), HashMap::new());
-        let (mut shared_version, mut has_forked, mut has_own_schema) = (0, false, false);
+        let (mut shared_version, mut has_own_schema) = (0, false);
         let records = log.intact_with_standing().filter(|(is_given_up, _)| !is_given_up);
         for txn in records.filter_map(|(_, it)| Txn::decode(it.ok()?.payload).ok()) {
             let (id, is_held) = (txn.id(), fleet.has_record_of(txn.stamp()));
-            if let Some(Control::Decree { number, decree }) = txn.control() {
-                let passed = fleet.was_decreed(*number, decree);
-                has_forked |= passed == Some(false) || *number > fleet.decree_number();
-                if let Some((change, _)) = decree.schema_change() {
-                    if !passed.unwrap_or(is_held) {
-                        has_own_schema = true;
-                        continue;
-                    }
-                    let made = Change::decode(change).map_or(0, |it| it.base + 1);
-                    shared_version = made.max(shared_version);
+            if let Some(Control::Decree { number, decree }) = txn.control()
+                && let Some((change, _)) = decree.schema_change()
+            {
+                if !fleet.was_decreed(*number, decree).unwrap_or(is_held) {
+                    has_own_schema = true;
+                    continue;
                 }
+                let made = Change::decode(change).map_or(0, |it| it.base + 1);
+                shared_version = made.max(shared_version);
             }
             let last = reached.entry(id.origin).or_insert_with(|| fleet.version(id.origin));
-            let is_known = |dep: &HlcTimestamp| fleet.has_record_of(*dep) || shared.contains(dep);
+            let is_known = |dep: &HlcTimestamp| {
+                fleet.has_record_of(*dep)
+                    || shared.contains(dep)
+                    || witness.is_some() && dep.time <= fleet.forgotten()
+            };
             if is_held {
                 *last = id.version.max(*last);
-            } else if id.version == *last + 1 && txn.deps().iter().all(is_known) {
+            } else if witness.is_some_and(|it| it.held(id))
+                || id.version == *last + 1 && txn.deps().iter().all(is_known)
+            {
                 *last = id.version;
                 shared.insert(txn.stamp());
             }
         }
-        Self { log, shared, shared_version, has_forked, has_own_schema }
+        Self { log, shared, shared_version, has_own_schema }
     }
 
     /// Strands the transactions whose ids surely mean what they do in `live`, the fleet's basis.

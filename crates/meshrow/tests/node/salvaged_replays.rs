@@ -53,6 +53,51 @@ fn a_fork_that_lost_its_catalog_replays_only_what_it_wrote_under_the_shared_sche
     assert_eq!(node.rows("SELECT * FROM routes"), json!([]));
 }
 
+/// Has n2 write until its log is cut and then run `sql`. It loses its tables, and returns.
+fn salvage_a_short_log(fleet: &TestFleet, sql: &str) {
+    let node = fleet.n(2);
+    eventually("the log has a second file", || {
+        node.write("UPDATE items SET value = randomblob(9000000) WHERE id = 1").ok();
+        let files = path(fleet, "log").read_dir().unwrap().flatten();
+        files.filter(|it| it.path().extension().is_some_and(|it| it == "log")).count() > 1
+    });
+    node.write(sql).ok();
+    // A start saves the identity, as a cut of the log does.
+    fleet.stop("n2").and_then(|_| fleet.start("n2")).and_then(|_| fleet.stop("n2")).unwrap();
+    for file in ["data.db", "data.db-wal", "data.db-shm", LOG] {
+        _ = fs::remove_file(path(fleet, file));
+    }
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    eventually("it has salvaged", || path(fleet, "set-aside/0001/salvaged").exists());
+    node.await_health();
+    replay(&node, true);
+}
+
+#[test]
+fn a_fork_that_neither_file_nor_log_shows_writes_to_no_other_table() {
+    let fleet = with_n2_cut_off();
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    eventually("n2 has used force", || {
+        node.post("/v1/members/n0/retire?force=true&gone=n1", "").status == 200
+    });
+    node.migrate("CREATE TABLE scratch (id INTEGER PRIMARY KEY, note)").ok();
+    peer.migrate("CREATE TABLE routes (id INTEGER PRIMARY KEY, port)").ok();
+    eventually("n2 is retired", || peer.post("/v1/members/n2/retire?force=true", "").status == 200);
+    // The fleet forgets which decrees had the numbers of n2's seals.
+    for at in 0..300 {
+        peer.migrate(["CREATE VIEW v AS SELECT 1", "DROP VIEW v"][at % 2]).ok();
+    }
+    salvage_a_short_log(&fleet, "INSERT INTO scratch VALUES (1, 'junk')");
+    assert_eq!(node.rows("SELECT * FROM routes"), json!([]), "it went to the fleet's table");
+}
+
+#[test]
+fn a_short_log_without_a_catalog_is_replayed_if_there_was_no_fork() {
+    let fleet = with_n2_cut_off();
+    salvage_a_short_log(&fleet, "INSERT INTO items VALUES (11, 'wanted')");
+    assert_eq!(fleet.n(2).rows("SELECT value FROM items WHERE id = 11"), json!([["wanted"]]));
+}
+
 /// Runs each transaction on n3 or n4, which are cut off from all others. A plain replay must then
 /// give the rows that the two had once they met.
 fn assert_replays_as_merged(writes: &[(usize, &[&str])], merged: &serde_json::Value) {

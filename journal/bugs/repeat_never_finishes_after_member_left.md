@@ -6,8 +6,18 @@
 
 **Cause.** Before a repeat puts an edit back, it looks through the writes that may have beaten it. Those of a former member are gone once they leave the log. That counted as a passing failure.
 
-**Fixed in part.** The repeat now gets `token_expired`, and says that the edits cannot be put back.
+The fleet also forgets when a closed origin last wrote. So even a member that had written nothing seemed to have writes up to its end.
 
-**Still open.** The edits stay overwritten. Going on by values can revive deleted rows, as [another bug](repeat_goes_by_values_without_force.md) showed. In the reported case the former member wrote nothing after the undo, so that refusal may be needless. We did not trace why its writes were wanted.
+**Fixed in part.** An undo that awaits a repeat now reads its whole log, and notes the times in which each origin wrote none of its rows. Each repeat adds to that note. So does each seal that closes an origin, with the time since its last write. A repeat does not look those times up.
 
-**Test.** `a_repeat_that_needs_a_former_members_history_does_not_advise_another`. `known_issue_that_a_repeat_puts_no_edit_back_once_a_later_writer_has_left` shows what is open.
+**Cost.** An undo that stays unfinished reads the log once more, and syncs its note twice more. The writer looks at each transaction to see if it is a seal.
+
+**Still open.** A repeat still needs a member's history if that wrote one of those rows, or wrote anything that no try of the undo found in the log, such as after the latest try. It then gets `token_expired`, and the edits stay overwritten.
+
+| Option | Why it lost |
+|---|---|
+| Go on by values | It [revived deleted rows](repeat_goes_by_values_without_force.md). A lost write of the undo's own value leaves the same tables as a write to another row |
+| Ask the rows' versions | They are pruned soon after the absent member returns |
+| Look through the log before each cut | Not tried. Each cut would wait for it, and it misses what comes in a snapshot |
+
+**Tests.** `a_repeat_puts_an_edit_back_once_a_later_writer_has_left` and `a_repeat_that_needs_a_former_members_history_does_not_advise_another`. `known_issue_that_a_repeat_puts_no_edit_back_once_a_member_that_wrote_after_the_undo_has_left` shows what is open.

@@ -22,7 +22,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::files::{self, Files};
 use crate::runs::Runs;
 use crate::tally::Tally;
-use crate::{Bounds, Entry, Held, Unfinished};
+use crate::{Bounds, Entry, Held, Span, Spans, Unfinished};
 
 const RUNS: &str = "runs";
 /// Entries, but for those of undos, are dropped while this much memory waits for the disk.
@@ -192,6 +192,37 @@ impl History {
     ) -> io::Result<()> {
         self.runs.lock().set_unfinished_undo(target, note, self.expired_until(now));
         self.save_runs()
+    }
+
+    /// The writes that are known to leave the rows of `target` alone, if its undo is unfinished.
+    pub fn unrelated_to(&self, target: HlcTimestamp) -> Spans {
+        self.runs.lock().unrelated.get(&target).cloned().unwrap_or_default()
+    }
+
+    /// Adds to those. This blocks.
+    pub fn note_unrelated(&self, target: HlcTimestamp, writes: &Spans) -> io::Result<()> {
+        self.runs.lock().unrelated.entry(target).or_default().extend(writes.iter());
+        self.save_runs()
+    }
+
+    /// Call it before `fleet_state` applies `txn`. If that closes origins, the fleet forgets that they
+    /// wrote nothing towards their ends, so the unfinished undos note it. It never waits for the disk.
+    pub fn note_closing(&self, txn: &Txn, fleet_state: &FleetState) {
+        let Some(Control::Decree { decree: Decree::Seal(seal), .. }) = txn.control() else {
+            return;
+        };
+        let mut has_noted = false;
+        for &HlcTimestamp { origin, .. } in &seal.ends {
+            let Some(run) = fleet_state.origins().get(&origin) else { continue };
+            for unrelated in self.runs.lock().unrelated.values_mut() {
+                unrelated.add(Span { origin, after: run.wrote.time, until: run.time });
+                has_noted = true;
+            }
+        }
+        if has_noted {
+            self.queue.lock().has_unsaved_runs = true;
+            self.wake.notify_one();
+        }
     }
 
     /// Whether the disk has room for the entry of an undo whose effects take this many bytes.

@@ -10,7 +10,7 @@ use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 use serde::{Deserialize, Serialize};
 
 use crate::leads::Leads;
-use crate::{Held, Span};
+use crate::{Held, Span, Spans};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Runs {
@@ -25,9 +25,12 @@ pub(crate) struct Runs {
     /// is a copy.
     #[serde(skip)]
     left_at: BTreeMap<OriginId, Micros>,
-    /// This comes last in the file.
     #[serde(skip)]
     pub leads: Leads,
+    /// For each transaction whose undo is unfinished, the times in which an origin is known to have
+    /// written none of its rows. This comes last in the file.
+    #[serde(skip)]
+    pub unrelated: BTreeMap<HlcTimestamp, Spans>,
 }
 
 /// The note of an undo that may have overwritten writes which it has yet to put back.
@@ -44,14 +47,15 @@ impl Runs {
         match postcard::take_from_bytes(bytes)? {
             (runs, []) => Ok(runs),
             (runs, rest) => {
-                let (ignored, left_at, leads) = postcard::from_bytes(rest)?;
-                Ok(Self { ignored, left_at, leads, ..runs })
+                let ((ignored, left_at, leads), rest) = postcard::take_from_bytes(rest)?;
+                let unrelated = postcard::from_bytes(rest).unwrap_or_default();
+                Ok(Self { ignored, left_at, leads, unrelated, ..runs })
             }
         }
     }
 
     pub fn encode(&self) -> postcard::Result<Vec<u8>> {
-        postcard::to_stdvec(&(self, &self.ignored, &self.left_at, &self.leads))
+        postcard::to_stdvec(&(self, &self.ignored, &self.left_at, &self.leads, &self.unrelated))
     }
 
     pub fn unfinished_undo(&self, target: HlcTimestamp) -> Option<Unfinished> {
@@ -96,6 +100,7 @@ impl Runs {
             self.unfinished_undos.insert(target, held);
             self.ignored.insert(target, ignored);
         }
+        self.unrelated.retain(|it, _| self.unfinished_undos.contains_key(it));
     }
 
     pub fn origins(&self) -> Vec<OriginId> {

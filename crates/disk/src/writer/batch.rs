@@ -479,7 +479,10 @@ impl<'a> Batch<'a> {
         if !txns.is_empty() {
             self.shared.history.add(std::mem::take(&mut self.entries), &txns, self.origin);
             self.shared.advance(|fleet_state| {
-                txns.iter().for_each(|txn| _ = fleet_state.apply(txn));
+                for txn in &txns {
+                    self.shared.history.note_closing(txn, fleet_state);
+                    fleet_state.apply(txn);
+                }
                 let mark =
                     |fleet_state: &FleetState| (fleet_state.clock(), fleet_state.decree_number());
                 assert_eq!(

@@ -10,7 +10,7 @@ use meshrow_model::ApiError;
 use meshrow_schema::Catalog;
 use serde::{Deserialize, Serialize};
 
-use super::{RowId, Undoing, row_id};
+use super::{RowId, Undoing, for_each_row, row_id};
 use crate::keeper::migration_rows;
 use crate::{History, Span, Spans, unreadable};
 
@@ -113,29 +113,56 @@ impl Undoing {
         log: &meshrow_log::Reader,
         wanted: Spans,
     ) -> Result<Spans, ApiError> {
-        let mut wanted = wanted.without(&Spans::from_iter([self.entry.span()]));
-        let mut bytes = 0;
-        while !wanted.is_empty() && bytes <= log.end() - log.start() {
-            bytes = (4 * bytes).max(16 << 20);
-            let (mut covered, mut last) = (Spans::default(), HashMap::new());
-            // What cannot be read stays wanted.
-            for (_, record) in log.recent(bytes).map_while(Result::ok) {
-                let Ok(txn) = Txn::decode(record.payload) else { continue };
-                let (HlcTimestamp { origin, time }, version) = (txn.stamp(), txn.id().version);
-                let (held, held_at) = last.insert(origin, (version, time)).unwrap_or_default();
-                let after = if held + 1 == version { held_at } else { time - 1 };
-                let of_decree = migration_rows(&txn).map(|it| (0, it.stamp, &it.effects));
-                for (after, stamp, effects) in
-                    [(after, txn.stamp(), txn.rows())].into_iter().chain(of_decree)
-                {
-                    covered.add(Span { origin: stamp.origin, after, until: stamp.time });
-                    if wanted.contains(stamp) {
-                        self.show(stamp, effects)?;
+        let wanted = wanted.without(&Spans::from_iter([self.entry.span()]));
+        look_through(log, wanted, |stamp, effects| self.show(stamp, effects))
+    }
+
+    /// Those of the `writes` that the log shows to leave all its rows alone. To keep that short, it
+    /// leaves out all between an origin's first write to them and its last. This blocks.
+    pub fn unrelated(&self, log: &meshrow_log::Reader, writes: &Spans) -> Result<Spans, ApiError> {
+        let mut related = HashMap::new();
+        let unread =
+            look_through(log, writes.clone(), |HlcTimestamp { origin, time }, effects| {
+                for_each_row(self.schema.catalog(), effects, |row, _, _| {
+                    if self.rows.contains_key(&row) {
+                        let span =
+                            related.entry(origin).or_insert(Span { origin, after: time, until: 0 });
+                        (span.after, span.until) = (span.after.min(time - 1), span.until.max(time));
                     }
+                    Ok(())
+                })
+            })?;
+        Ok(writes.without(&unread).without(&related.into_values().collect()))
+    }
+}
+
+/// Shows those of the `wanted` writes that the log has, and gives the rest.
+fn look_through(
+    log: &meshrow_log::Reader,
+    mut wanted: Spans,
+    mut show: impl FnMut(HlcTimestamp, &[u8]) -> Result<(), ApiError>,
+) -> Result<Spans, ApiError> {
+    let mut bytes = 0;
+    while !wanted.is_empty() && bytes <= log.end() - log.start() {
+        bytes = (4 * bytes).max(16 << 20);
+        let (mut covered, mut last) = (Spans::default(), HashMap::new());
+        // What cannot be read stays wanted.
+        for (_, record) in log.recent(bytes).map_while(Result::ok) {
+            let Ok(txn) = Txn::decode(record.payload) else { continue };
+            let (HlcTimestamp { origin, time }, version) = (txn.stamp(), txn.id().version);
+            let (held, held_at) = last.insert(origin, (version, time)).unwrap_or_default();
+            let after = if held + 1 == version { held_at } else { time - 1 };
+            let of_decree = migration_rows(&txn).map(|it| (0, it.stamp, &it.effects));
+            for (after, stamp, effects) in
+                [(after, txn.stamp(), txn.rows())].into_iter().chain(of_decree)
+            {
+                covered.add(Span { origin: stamp.origin, after, until: stamp.time });
+                if wanted.contains(stamp) {
+                    show(stamp, effects)?;
                 }
             }
-            wanted = wanted.without(&covered);
         }
-        Ok(wanted)
+        wanted = wanted.without(&covered);
     }
+    Ok(wanted)
 }

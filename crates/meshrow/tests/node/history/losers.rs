@@ -166,8 +166,9 @@ fn a_repeat_spares_the_later_writes_of_a_member_that_is_down() {
     assert_eq!(rows(), json!([[2, "off"], [3, "old"], [4, "edited"]]));
 }
 
-/// While n2 is cut off, it edits a row. n1 writes later, and leaves once the logs have moved on.
-fn repeat_after_a_writer_has_left() -> (TestFleet, Reply) {
+/// While n2 is cut off, it edits a row. n1 writes after the undo, and its history is `lost` once the logs
+/// have moved on.
+fn repeat_without_a_later_write(lost: fn(&TestFleet)) -> (TestFleet, Reply) {
     let fleet = TestFleet::up(3, 1);
     let [node, peer, editor] = [0, 1, 2].map(|index| fleet.n(index));
     node.write("INSERT INTO items VALUES (1, 'old')").ok();
@@ -175,12 +176,12 @@ fn repeat_after_a_writer_has_left() -> (TestFleet, Reply) {
     fleet.partition("n2").unwrap();
     editor.write("UPDATE items SET value = 'edited'").ok();
     let token = stamp(node.write("UPDATE items SET value = 'bad'"));
-    node.rows_after(&peer.write("INSERT INTO items VALUES (2, 'new')").token(), "SELECT 1");
     undo(&node, &token).ok();
+    node.rows_after(&peer.write("INSERT INTO items VALUES (2, 'new')").token(), "SELECT 1");
     write_until_both_logs_are_cut(&fleet, [0, 1]);
     fleet.heal().unwrap();
     fleet.converge();
-    eventually("n1 leaves", || peer.post("/v1/leave", "").status == 200);
+    lost(&fleet);
     eventually("the others answer", || history(&node, "limit=1")["unasked"] == json!([]));
     let mut last = None;
     eventually("no question is lost", || {
@@ -192,14 +193,69 @@ fn repeat_after_a_writer_has_left() -> (TestFleet, Reply) {
 
 #[test]
 fn a_repeat_that_needs_a_former_members_history_does_not_advise_another() {
-    let body = repeat_after_a_writer_has_left().1.body;
+    let body = repeat_without_a_later_write(let_n1_leave).1.body;
     assert!(body.contains("token_expired") && body.contains("cannot be put back"), "{body}");
 }
 
 #[test]
 #[should_panic(expected = "the edit stays overwritten")]
-fn known_issue_that_a_repeat_puts_no_edit_back_once_a_later_writer_has_left() {
-    let (fleet, _) = repeat_after_a_writer_has_left();
+fn known_issue_that_a_repeat_puts_no_edit_back_once_a_member_that_wrote_after_the_undo_has_left() {
+    let (fleet, _) = repeat_without_a_later_write(let_n1_leave);
     let value = fleet.n(0).rows("SELECT value FROM items WHERE id = 1");
     assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
+}
+
+#[test]
+#[should_panic(expected = "the edit stays overwritten")]
+fn known_issue_that_a_repeat_puts_no_edit_back_if_a_write_after_the_undo_is_in_no_history() {
+    let (fleet, _) = repeat_without_a_later_write(lose_history_of_n1);
+    let value = fleet.n(0).rows("SELECT value FROM items WHERE id = 1");
+    assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
+}
+
+/// n1 writes another row before the undo, and nothing after it. Then the logs move on, and n2 returns
+/// with its edit. The repeat comes once n1's history is `lost`.
+fn assert_repeat_does_without_n1(lost: fn(&TestFleet)) {
+    let fleet = TestFleet::up(3, 1);
+    let [node, peer, editor] = [0, 1, 2].map(|index| fleet.n(index));
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    editor.write("UPDATE items SET value = 'edited'").ok();
+    peer.write("INSERT INTO items VALUES (2, 'before')").ok();
+    let token = stamp(node.write("UPDATE items SET value = 'bad' WHERE id = 1"));
+    node.rows_after(&peer.write("INSERT INTO items VALUES (3, 'after')").token(), "SELECT 1");
+    undo(&node, &token).ok();
+    fleet.stop("n1").and_then(|_| fleet.start("n1")).unwrap();
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
+    fleet.heal().unwrap();
+    fleet.converge();
+    lost(&fleet);
+    node.write("DELETE FROM items WHERE id = 0").ok();
+    eventually("it has pruned", || node.status()["markers"] == 0);
+    fleet.stop("n0").and_then(|_| fleet.start("n0")).unwrap();
+    eventually("the edit is put back", || {
+        undo(&node, &token).status == 200
+            && node.rows("SELECT value FROM items WHERE id = 1") == json!([["edited"]])
+    });
+}
+
+#[test]
+fn a_repeat_does_without_the_history_of_a_member_that_wrote_only_other_rows() {
+    assert_repeat_does_without_n1(lose_history_of_n1);
+}
+
+#[test]
+fn a_repeat_puts_an_edit_back_once_a_later_writer_has_left() {
+    assert_repeat_does_without_n1(let_n1_leave);
+}
+
+fn let_n1_leave(fleet: &TestFleet) {
+    eventually("n1 leaves", || fleet.n(1).post("/v1/leave", "").status == 200);
+}
+
+fn lose_history_of_n1(fleet: &TestFleet) {
+    fleet.stop("n1").unwrap();
+    fs::remove_dir_all(fleet.node("n1").unwrap().dir.join("history")).unwrap();
+    fleet.start("n1").unwrap();
 }

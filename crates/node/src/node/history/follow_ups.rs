@@ -51,9 +51,16 @@ impl Node {
             return self.set_unfinished(target.stamp, None).await;
         };
         let mut links = Vec::new();
-        match self.give_way(undo, (target, first, &mut links), cancelled, survey, caller).await {
-            // A repeat can put back the edits of those who did not answer.
-            Ok(knew_all) if !knew_all || !undo.unasked.is_empty() => return Ok(()),
+        let knew_all =
+            self.give_way(undo, (target, first, &mut links), cancelled, survey, caller).await;
+        // A repeat can put back the edits of those who did not answer.
+        let awaits_repeat = !matches!(knew_all, Ok(true)) || !undo.unasked.is_empty();
+        if awaits_repeat {
+            // Without the note, a repeat only has more to look up.
+            let _ = self.note_unrelated(target).await;
+        }
+        match knew_all {
+            Ok(_) if awaits_repeat => return Ok(()),
             Ok(_) => {}
             Err(error) => {
                 // History that is gone stays gone. But only a request that wrote nothing is refused.
@@ -167,7 +174,8 @@ impl Node {
         let mut cancelled = cancelled.to_vec();
         cancelled.extend(links[..checked].iter().map(|it| it.stamp));
         let undoing = self.recall(link, links[checked + 1..].to_vec(), cancelled).await?;
-        let (mut undoing, unknown, held) = self.find_rivals(undoing, survey).await?;
+        let (mut undoing, unknown, held) =
+            self.find_rivals(undoing, links[0].undoes, survey).await?;
         if !unknown.is_empty() {
             // Asking again cannot bring back the history of a member that has left.
             let is_claimed = |origin| survey.answered.iter().any(|it| it.1.contains(&origin));
@@ -199,7 +207,7 @@ impl Node {
         let undoing = self
             .search_history(|schema| Undoing::new(entry, schema.clone(), Caller::unlimited(), &[]));
         let undoing = undoing.await?.for_losers(known, links, cancelled);
-        let (undoing, unknown, held) = self.find_rivals(undoing, survey).await?;
+        let (undoing, unknown, held) = self.find_rivals(undoing, target.stamp, survey).await?;
         // The undo may have spared rows for these very writes, and values alone do not show that.
         if !unknown.is_empty() {
             let why = survey.explain(&unknown);

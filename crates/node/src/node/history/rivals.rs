@@ -5,28 +5,32 @@ use std::collections::HashSet;
 use futures_util::{StreamExt, stream};
 use meshrow_api::ApiError;
 use meshrow_api::words::some_of;
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_history::undo::{Found, Search, Undoing};
-use meshrow_history::{Held, Spans};
+use meshrow_history::{Entry, Held, Span, Spans};
+use meshrow_store::Caller;
 
 use super::Survey;
 use super::questions::Question;
 use crate::Node;
-use crate::node::unblock;
+use crate::node::{internal, unblock};
 
 /// A search can be a megabyte long, so only this many are sent at once.
 const SEARCHES_AT_ONCE: usize = 16;
 
 impl Node {
     /// Shows it every write that it needs. It comes back with those that nobody could show, and
-    /// with all that this node held.
+    /// with all that this node held. Its rows are among those of the transaction `target`.
     pub(super) async fn find_rivals(
         &self,
         mut undoing: Undoing,
+        target: HlcTimestamp,
         survey: &Survey,
     ) -> Result<(Undoing, Spans, Held), ApiError> {
         let (writes, held) =
             self.0.disk.with_fleet_state(|it| (Spans::of_writes(it), Held::of(it)));
-        let (mut sought, mut unknown) = <(Spans, Spans)>::default();
+        let (mut sought, mut unknown) =
+            (self.0.disk.history().unrelated_to(target), Spans::default());
         loop {
             let mut wanted = undoing.needs(&writes).without(&sought);
             if wanted.is_empty() {
@@ -77,6 +81,31 @@ impl Node {
             }
         }
         Ok((undoing, first.writes.without(&covered)))
+    }
+
+    /// Notes which writes a repeat of the undo of `target` can do without. By then they may have
+    /// left the log, and their member may have no history.
+    pub(super) async fn note_unrelated(&self, target: &Entry) -> Result<(), ApiError> {
+        let (disk, entry) = (self.0.disk.clone(), target.clone());
+        let log = disk.log().ok_or_else(|| self.not_ready())?;
+        // From here on, history notes the origins that close.
+        let (stamp, early) = (entry.stamp, disk.clone());
+        unblock(move || early.history().note_unrelated(stamp, &Spans::default()).map_err(internal))
+            .await?;
+        // The schema is read after this, so it has the table of each of these writes.
+        let (writes, silences) = disk.with_fleet_state(|it| {
+            let runs = it.origins().iter();
+            let silences =
+                runs.map(|(&origin, run)| Span { origin, after: run.wrote.time, until: run.time });
+            (Spans::of_writes(it), Vec::from_iter(silences))
+        });
+        self.search_history(move |schema| {
+            let undoing = Undoing::new(entry, schema.clone(), Caller::unlimited(), &[])?;
+            let mut unrelated = undoing.unrelated(&log, &writes)?;
+            unrelated.extend(silences);
+            disk.history().note_unrelated(stamp, &unrelated).map_err(internal)
+        })
+        .await
     }
 }
 

@@ -253,7 +253,7 @@ impl Node {
         if let Some(misfit) = &undoing.misfit {
             object(format!("the schema no longer fits {stamp}: {misfit}"), "leaves that out")?;
         }
-        let (undoing, unknown, held) = self.find_rivals(undoing, &survey).await?;
+        let (undoing, unknown, held) = self.find_rivals(undoing, stamp, &survey).await?;
         if !unknown.is_empty() {
             let remedy =
                 "compares values there, and so can bring back a row that was deleted again since";

@@ -15,6 +15,12 @@
 **Joined replays.** One transaction that replays several has one key, so the log did not show what it stood for. It now names those writes itself, as dependencies on time zero, which every release takes as met.
 
 **Limits.** A forced replay goes on without the members that do not answer. No fix exists while force needs no other member: a node that is cut off sees the same whether or not another has replayed the write.
-Before format 5 there are no claims, so two nodes that act at the same moment can both succeed. A replay is forgotten if the other node's log lacks it, and its own node has lost `stranded.db` or left. A decree after each replay could mend that last case, and we have not tried it.
+Before format 5 there are no claims, so two nodes that act at the same moment can both succeed. A replay is forgotten if the other node's log lacks it, and its own node has lost `stranded.db` or left. We weighed three ways to mend that last case, and built none.
 
-**Tests.** In `replays`: `a_discard_does_not_claim_a_write_that_another_node_has_replayed`, `a_write_that_two_nodes_list_is_replayed_once` and `of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write`. `a_discard_does_not_claim_a_write_whose_joined_replay_only_the_log_shows` is in `shared_lists`. `known_issue_that_force_replays_a_write_again_that_a_node_out_of_reach_has_replayed` shows the limit of force.
+| Record of a replay | Why it falls short |
+|---|---|
+| The fleet's list of used keys, which snapshots carry | A joined replay's key cannot be worked out from one write. The list also has no stamps, so it cannot tell a replay that holds from one that was stranded in its turn |
+| A decree before the replay | If the node is then lost, the others drop their copies of a write that was never replayed |
+| A decree after the replay | It leaves a window, but a much shorter one. It needs a new decree and more state that is kept for good |
+
+**Tests.** In `replays`: `a_discard_does_not_claim_a_write_that_another_node_has_replayed`, `a_write_that_two_nodes_list_is_replayed_once` and `of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write`. `a_discard_does_not_claim_a_write_whose_joined_replay_only_the_log_shows` is in `shared_lists`. `known_issue_that_force_replays_a_write_again_that_a_node_out_of_reach_has_replayed` shows the limit of force, and `known_issue_that_a_discard_claims_a_write_whose_replay_no_list_or_log_shows` the forgotten replay.

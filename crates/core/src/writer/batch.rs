@@ -90,13 +90,18 @@ type Outcome<S> =
 /// Runs one batch of waiting jobs, then syncs the log and commits.
 pub fn run_batch<S: Storage>(storage: &mut S) -> Outcome<S> {
     let mut batch = Committed { txns: Vec::new(), replies: Vec::new(), has_skipped: false };
+    let began = storage.now();
     if let Err(error) = fill(storage, &mut batch).and_then(|()| sync(storage)) {
         return Err(Failed { error, replies: batch.replies, is_gone: storage.abandon() });
     }
     if let Err(error) = storage.commit(&batch.txns) {
         return Err(Failed { error, replies: batch.replies, is_gone: false });
     }
-    let large = storage.schedule(|schedule| schedule.large.start());
+    let now = storage.now();
+    let large = storage.schedule(|schedule| {
+        schedule.on_committed(now, now - began);
+        schedule.large.start()
+    });
     large.iter().for_each(|txn| storage.prepare(txn));
     Ok(batch)
 }

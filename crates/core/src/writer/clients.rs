@@ -24,7 +24,7 @@ pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// So many writes of a kind may wait for that long. Further ones are refused, since waiting does not
 /// slow a program that sends its next write without a reply to the last.
 pub(super) const MAX_OVERDUE: usize = 256;
-/// A kind whose oldest write has waited this long gets no more.
+/// A kind whose oldest write has waited this long gets no more. A stall that is over does not count.
 const MAX_WAIT: Duration = Duration::from_secs(10);
 /// The next write is chosen among so many kinds. They take turns at being among those.
 const COMPARED_KINDS: usize = 64;
@@ -58,12 +58,21 @@ pub(super) struct Clients<W> {
     served: Duration,
     /// The kind of the write that is running, and its claim.
     running: Option<(u64, Claim)>,
+    /// When the writer's last stall ended.
+    resumed: Duration,
 }
 
 impl<W> Default for Clients<W> {
     fn default() -> Self {
         let (kinds, waiting) = Default::default();
-        Self { kinds, waiting, len: 0, served: Duration::ZERO, running: None }
+        Self {
+            kinds,
+            waiting,
+            len: 0,
+            served: Duration::ZERO,
+            running: None,
+            resumed: Duration::ZERO,
+        }
     }
 }
 
@@ -94,8 +103,18 @@ impl<W: Write> Clients<W> {
     /// Whether writes of its kind come faster than waiting can slow them.
     pub fn is_swamped_by(&self, write: &W) -> bool {
         let Some(Kind { writes, .. }) = self.kinds.get(&write.kind()) else { return false };
-        let waited = writes.front().map(|first| write.since().saturating_sub(first.since()));
-        waited > Some(if writes.len() < MAX_OVERDUE { MAX_WAIT } else { LONGEST_WAIT - LEAD })
+        let Some(first) = writes.front() else { return false };
+        match writes.len() < MAX_OVERDUE {
+            true => write.since() > first.since().max(self.resumed) + MAX_WAIT,
+            false => write.since() > first.since() + LONGEST_WAIT - LEAD,
+        }
+    }
+
+    /// A batch took this `time`, and its clients are about to send their next writes.
+    pub fn on_committed(&mut self, now: Duration, time: Duration) {
+        if time > LONGEST_WAIT {
+            self.resumed = now;
+        }
     }
 
     pub fn push(&mut self, write: W) {

@@ -211,6 +211,11 @@ impl<W: Write> Schedule<W> {
         (self.sync_time, self.usual_sync_time) = (time, (self.usual_sync_time * 15 + time) / 16);
     }
 
+    /// A batch that took this `time` has been committed.
+    pub(super) fn on_committed(&mut self, now: Duration, time: Duration) {
+        self.clients.on_committed(now, time);
+    }
+
     /// The next job, but a long one of replication's only if `long_too`.
     pub(super) fn next(&mut self, long_too: bool) -> Option<Job<W>> {
         if let Some(write) = self.first.pop_front() {

@@ -144,6 +144,18 @@ fn only_a_kind_that_waiting_does_not_slow_is_refused() {
 }
 
 #[test]
+fn a_wait_for_a_stalled_disk_gets_no_write_refused_once_the_stall_is_over() {
+    let (mut node, stall) = (Node::default(), 6 * LONGEST_WAIT);
+    node.send(1, MS);
+    node.now += stall;
+    node.schedule.on_committed(node.now, stall);
+    assert!(node.send(1, MS));
+    node.now += stall;
+    node.schedule.on_committed(node.now, MS);
+    assert!(!node.send(1, MS));
+}
+
+#[test]
 fn writes_past_the_bounds_are_refused_but_neither_one_large_write_nor_small_ones_beside_it() {
     let (mut node, of_size) = (Node::default(), |size| Sent { size, ..Sent::default() });
     node.schedule.push_write(of_size(2 * MAX_WRITE_BYTES)).unwrap();

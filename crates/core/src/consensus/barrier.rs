@@ -13,13 +13,28 @@ use crate::ids::{MemberId, Micros};
 #[derive(Debug)]
 pub(super) struct Barrier {
     request: u64,
+    began: Micros,
     expires: Micros,
+    /// How far slow disks may push `expires` back.
+    latest_expiry: Micros,
     quorum_round: Option<QuorumRound>,
 }
 
 impl Barrier {
-    pub fn new(request: u64, expires: Micros) -> Self {
-        Self { request, expires, quorum_round: None }
+    pub fn new(request: u64, began: Micros, timeout: Micros) -> Self {
+        let expires = began.saturating_add(timeout);
+        Self { request, began, expires, latest_expiry: expires, quorum_round: None }
+    }
+
+    /// If it is that request's, it may be [extended](Self::extend) to this `time` in all.
+    pub fn let_last(&mut self, request: u64, time: Micros) {
+        if self.request == request {
+            self.latest_expiry = self.expires.max(self.began + time);
+        }
+    }
+
+    pub fn extend(&mut self, until: Micros) {
+        self.expires = self.expires.max(self.latest_expiry.min(until));
     }
 
     pub fn deadline(&self) -> Micros {

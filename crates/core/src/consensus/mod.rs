@@ -104,6 +104,9 @@ pub struct Consensus {
     heard: BTreeMap<MemberId, (Micros, bool)>,
     /// When a voter, this one or another, was last known to be saving a vote.
     saving_at: Option<Micros>,
+    /// The number of the last decree that went to this node's writer, and when it last waited for that.
+    published: u64,
+    publishing_at: Option<Micros>,
     tick_now: bool,
 }
 
@@ -136,6 +139,8 @@ impl Consensus {
             finish_at: None,
             heard: BTreeMap::new(),
             saving_at: None,
+            published: 0,
+            publishing_at: None,
             tick_now: true,
         }
     }
@@ -277,6 +282,11 @@ impl Consensus {
         self.rest_until = now + 3 * ORPHAN;
     }
 
+    /// The decree of an [`Output::Publish`] has gone to the writer.
+    pub fn on_publishing(&mut self, number: u64) {
+        self.published = number;
+    }
+
     pub fn on_vote_saved(&mut self) {
         self.voter.on_saved(&mut self.out);
     }
@@ -285,6 +295,9 @@ impl Consensus {
         self.tick_now = false;
         if self.voter.is_saving() {
             self.saving_at = Some(now);
+        }
+        if self.published == self.slot {
+            self.publishing_at = Some(now);
         }
         self.follow(fleet_state);
         let voters: BTreeSet<_> = fleet_state.voters().iter().copied().collect();

@@ -93,9 +93,11 @@ impl Consensus {
         self.edit(request, |it| it.offer_by = deadline);
     }
 
-    /// Lets a request run past its timeout while voters are still saving votes, for up to a minute.
+    /// Lets a request run past its timeout while voters are still saving votes, or this node the decree,
+    /// for up to a minute.
     pub fn outwait_slow_voters(&mut self, request: u64) {
         self.edit(request, |it| it.latest_expiry = it.expires.max(it.began + LONGEST_WAIT));
+        self.barriers.iter_mut().for_each(|it| it.let_last(request, LONGEST_WAIT));
     }
 
     fn edit(&mut self, request: u64, edit: impl FnMut(&mut Request)) {
@@ -108,7 +110,7 @@ impl Consensus {
         if self.barriers.len() >= MAX_REQUESTS {
             return self.out.push(Output::Done { request, result: Err(Refusal::Busy) });
         }
-        self.barriers.push(Barrier::new(request, now.saturating_add(timeout)));
+        self.barriers.push(Barrier::new(request, now, timeout));
     }
 
     pub(super) fn enqueue(
@@ -157,13 +159,14 @@ impl Consensus {
         fleet_state: &FleetState,
     ) {
         self.heard.retain(|id, (at, _)| voters.contains(id) && now < *at + RECENT);
-        if self.requests.is_empty() {
-            return;
-        }
-        if let Some(saving_at) = self.saving_at.filter(|_| !self.blocked) {
+        if let Some(saving_at) = self.saving_at.max(self.publishing_at).filter(|_| !self.blocked) {
             for it in &mut self.requests {
                 it.expires = it.expires.max(it.latest_expiry.min(saving_at + AFTER_SAVING));
             }
+            self.barriers.iter_mut().for_each(|it| it.extend(saving_at + AFTER_SAVING));
+        }
+        if self.requests.is_empty() {
+            return;
         }
         let (heard, blocked) = (self.heard.clone(), self.blocked);
         let lacks_successors = self.attempt.as_ref().is_some_and(Attempt::awaits_successors);

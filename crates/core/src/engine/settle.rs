@@ -86,6 +86,7 @@ impl Engine {
                     self.consensus.stand_back(now)
                 }
                 consensus::Output::Publish { number, decree } => {
+                    self.consensus.on_publishing(number);
                     self.node.out.act(Action::Author(Control::Decree { number, decree }));
                 }
                 consensus::Output::Done {

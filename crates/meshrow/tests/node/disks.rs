@@ -1,6 +1,7 @@
 //! Disks that are full, unreadable or damaged.
 
 mod shortages;
+mod slow_syncs;
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;

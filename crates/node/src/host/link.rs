@@ -98,18 +98,22 @@ impl Link {
         ago.flatten().map(Duration::from_micros)
     }
 
-    /// Keeps to the timeout, and gives up after `patience` unless the voters have been offered the decree.
+    /// Gives up after `patience` unless the voters have been offered the decree.
     pub async fn propose_promptly(
         &self,
         decree: Decree,
         patience: Duration,
         timeout: Duration,
+        outwaits_disks: bool,
     ) -> Result<u64, Refusal> {
         let (patience, timeout) = (patience.as_micros() as Micros, timeout.as_micros() as Micros);
         let outcome = self.ask(move |running, reply| {
             let request = running.deciding.add(reply);
             running.handle(Event::Propose { request, decree, timeout });
             running.engine.offer_by(request, running.clock.now().steady + patience);
+            if outwaits_disks {
+                running.engine.outwait_slow_voters(request);
+            }
         });
         outcome.await.unwrap_or(Err(Refusal::Undecided))
     }
@@ -152,9 +156,16 @@ impl Link {
     }
 
     /// Waits until this node holds every decree that has been agreed by now.
-    pub async fn barrier(&self, timeout: Duration) -> Result<u64, Refusal> {
-        let outcome = self.decide(timeout, |request, timeout| Event::Barrier { request, timeout });
-        outcome.await.map_err(|it| if it == Refusal::Undecided { Refusal::Busy } else { it })
+    pub async fn barrier(&self, timeout: Duration, outwaits_disks: bool) -> Result<u64, Refusal> {
+        let outcome = self.ask(move |running, reply| {
+            let request = running.deciding.add(reply);
+            running.handle(Event::Barrier { request, timeout: timeout.as_micros() as Micros });
+            if outwaits_disks {
+                running.engine.outwait_slow_voters(request);
+            }
+        });
+        let outcome = outcome.await.unwrap_or(Err(Refusal::Undecided));
+        outcome.map_err(|it| if it == Refusal::Undecided { Refusal::Busy } else { it })
     }
 
     async fn decide(

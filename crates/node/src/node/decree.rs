@@ -32,9 +32,13 @@ impl Node {
     }
 
     /// Waits until this node holds every decree that has been agreed by now.
-    pub(super) async fn catch_up_on_decrees(&self, deadline: Instant) -> Result<(), ApiError> {
+    pub(super) async fn catch_up_on_decrees(
+        &self,
+        deadline: Instant,
+        outwaits_disks: bool,
+    ) -> Result<(), ApiError> {
         let left = deadline.saturating_duration_since(Instant::now());
-        self.decided(self.0.engine.barrier(left).await).map(drop)
+        self.decided(self.0.engine.barrier(left, outwaits_disks).await).map(drop)
     }
 
     pub(super) async fn turn_to_propose(

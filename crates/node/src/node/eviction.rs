@@ -100,7 +100,7 @@ impl Node {
     pub async fn issue_ticket(&self, revokes_others: bool) -> Result<IssuedTicket, ApiError> {
         let deadline = Instant::now() + DECREE_TIME;
         let _turn = self.turn_to_propose(deadline).await?;
-        self.catch_up_on_decrees(deadline).await?;
+        self.catch_up_on_decrees(deadline, false).await?;
         let (fleet, valid) =
             self.0.disk.with_fleet_state(|it| (it.fleet(), it.tickets().map(<[_]>::len)));
         match valid {

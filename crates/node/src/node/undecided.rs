@@ -69,7 +69,7 @@ impl Node {
                     break;
                 }
                 // The answers count whenever they come.
-                let _ = self.0.engine.barrier(RETRY_AFTER).await;
+                let _ = self.0.engine.barrier(RETRY_AFTER, false).await;
             }
         }
     }

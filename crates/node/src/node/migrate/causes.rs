@@ -8,6 +8,7 @@ use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::token::Token;
 use meshrow_schema::Change;
 
+use super::Order;
 use crate::node::Node;
 
 /// The origin of every empty set of rows. Tokens name each origin until a seal passes it, so a new
@@ -58,10 +59,12 @@ impl Node {
     pub(super) async fn await_voters(
         &self,
         causes: &Causes,
-        deadline: Instant,
+        &Order { deadline, outwaits_disks, .. }: &Order,
     ) -> Result<(), ApiError> {
-        let (caught_up, is_held) =
-            tokio::join!(self.catch_up_on_decrees(deadline), self.reach_voters(causes, deadline));
+        let (caught_up, is_held) = tokio::join!(
+            self.catch_up_on_decrees(deadline, outwaits_disks),
+            self.reach_voters(causes, deadline)
+        );
         let error = "nothing changed: too few voters hold the writes that this change follows; \
                      try again once they have caught up";
         caught_up.and(is_held.then_some(()).ok_or_else(|| ApiError::new(Code::Overloaded, error)))

@@ -36,6 +36,8 @@ use crate::gate::Gate;
 /// How long a change may block this node's writes before the voters have been offered it. It then
 /// lets the writes through, and retries with twice the time.
 const FIRST_HOLD: Duration = Duration::from_millis(1250);
+/// The most that steps which waited for a disk may add to a change's time.
+const MOST_EXCUSED: Duration = Duration::from_secs(50);
 const POLL_EVERY: Duration = Duration::from_millis(20);
 
 /// A client's request for a schema change.
@@ -49,6 +51,9 @@ struct Order {
     ran_on: Option<Arc<Schema>>,
     /// When to stop waiting for the voters. It is set once the wait for `after` is over.
     deadline: Instant,
+    /// Its client has set no timeout. The default one is meant for missing voters, and not for slow disks.
+    outwaits_disks: bool,
+    excused: Duration,
 }
 
 impl Node {
@@ -60,7 +65,8 @@ impl Node {
     /// The schema with every change that the voters had agreed when this was called.
     pub async fn agreed_catalog(&self, timeout: Option<Duration>) -> Result<Catalog, ApiError> {
         self.admit(Gate::admits_writes)?;
-        self.catch_up_on_decrees(Instant::now() + allowed(timeout, DECREE_TIME)).await?;
+        let deadline = Instant::now() + allowed(timeout, DECREE_TIME);
+        self.catch_up_on_decrees(deadline, timeout.is_none()).await?;
         self.catalog().await
     }
 
@@ -115,6 +121,7 @@ impl Node {
         }
         cancel.unless(self.await_start(&options.caller, &options.after, options.timeout)).await??;
         order.deadline = Instant::now() + allowed(options.timeout, DECREE_TIME);
+        order.outwaits_disks = options.timeout.is_none();
         // A fleet whose nodes are strict by default must be able to get its schema before its third member.
         let is_waived = self.0.config.strict
             && (options.strict, options.other_region) == (None, false)
@@ -127,12 +134,14 @@ impl Node {
         let turn = cancel.unless(self.turn_to_propose(order.deadline)).await??;
         let script = script.filter(|script| script.lines().next().is_some());
         let follows_all = script.is_some() || !options.after.is_empty();
-        let mut hold = FIRST_HOLD;
+        let (key, mut hold) = (order.key, FIRST_HOLD);
         let (schema_number, mut reply) = loop {
+            let began = Instant::now();
             let (base, change) = match cancel.unless(self.plan(&order)).await?? {
                 Plan::Repeated(schema_number) => break (schema_number, WriteReply::default()),
                 Plan::Change { base, change } => (base, change),
             };
+            order.excuse(began);
             let notes = change.notes.clone();
             // Even one that does nothing today must use up its key, or its retry might do something.
             if change.is_empty() && order.key.is_none() {
@@ -149,11 +158,14 @@ impl Node {
             let ready = async {
                 order.deadline += self.await_slow_write(options).await?;
                 let causes = self.causes(&change, follows_all).await?;
-                self.await_voters(&causes, order.deadline).await.map(|()| causes)
+                let began = Instant::now();
+                self.await_voters(&causes, &order).await?;
+                order.excuse(began);
+                Ok::<_, ApiError>(causes)
             };
             let causes = tokio::select! {
                 causes = cancel.unless(ready) => causes??,
-                () = self.key_is_used(order.key) => continue,
+                () = self.key_is_used(key) => continue,
             };
             if self.schema_number() != base {
                 order.check_time()?;
@@ -172,7 +184,12 @@ impl Node {
             let is_held = latest.token == causes.token
                 || cancel.unless(self.reach_voters(&latest, offer_by)).await?;
             let outcome = if is_held {
-                let vote = self.vote(&order, base, &change, rows.or(latest.rows), offer_by);
+                let began = Instant::now();
+                let vote = async {
+                    // The fence has been saved meanwhile.
+                    order.excuse(began);
+                    self.vote(&order, base, &change, rows.or(latest.rows), offer_by).await
+                };
                 behind(fence, base, vote).await?
             } else {
                 Err(Refusal::Busy)
@@ -320,7 +337,7 @@ impl Node {
         let decree = Decree::Migration(Box::new(Migration { base, change, key: order.key, rows }));
         let [patience, left] =
             [offer_by, order.deadline].map(|at| at.saturating_duration_since(Instant::now()));
-        self.0.engine.propose_promptly(decree, patience, left).await
+        self.0.engine.propose_promptly(decree, patience, left, order.outwaits_disks).await
     }
 }
 
@@ -339,7 +356,18 @@ impl Order {
             if_version: None,
             ran_on: None,
             deadline: Instant::now(),
+            outwaits_disks: false,
+            excused: Duration::ZERO,
         })
+    }
+
+    /// A step that `began` then has succeeded, and may have waited for a disk.
+    fn excuse(&mut self, began: Instant) {
+        if self.outwaits_disks {
+            let time = began.elapsed().min(MOST_EXCUSED - self.excused);
+            self.excused += time;
+            self.deadline += time;
+        }
     }
 
     fn check_time(&self) -> Result<(), ApiError> {

@@ -26,13 +26,15 @@ impl Node {
     pub(super) async fn plan(&self, order: &Order) -> Result<Plan, ApiError> {
         match self.plan_here(order).await {
             Ok(Plan::Change { change, .. }) if change.is_empty() && order.key.is_none() => {
-                self.catch_up_on_decrees(order.deadline).await?;
+                self.catch_up_on_decrees(order.deadline, order.outwaits_disks).await?;
             }
             Err(refusal) if matches!(refusal.code, Code::BadSql | Code::Conflict) => {
-                self.catch_up_on_decrees(order.deadline).await.map_err(|error| {
-                    let here = "this node's schema, which may be behind, would refuse it";
-                    ApiError { error: format!("{error} ({here}: {refusal})"), ..error }
-                })?;
+                self.catch_up_on_decrees(order.deadline, order.outwaits_disks).await.map_err(
+                    |error| {
+                        let here = "this node's schema, which may be behind, would refuse it";
+                        ApiError { error: format!("{error} ({here}: {refusal})"), ..error }
+                    },
+                )?;
             }
             outcome => return outcome,
         }

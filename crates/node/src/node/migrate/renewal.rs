@@ -50,8 +50,16 @@ impl Node {
             return Ok(false);
         }
         let (ddl, deadline) = (Arc::default(), Instant::now());
-        let order =
-            Order { ddl, renews: true, key: None, if_version: None, ran_on: None, deadline };
+        let order = Order {
+            ddl,
+            renews: true,
+            key: None,
+            if_version: None,
+            ran_on: None,
+            deadline,
+            outwaits_disks: false,
+            excused: Duration::ZERO,
+        };
         let options = WriteOptions { strict: Some(false), ..WriteOptions::default() };
         self.carry_out(order, None, &options, &mut Cancel::default()).await?;
         tracing::info!("an earlier release's views and virtual columns have been renewed");

@@ -21,7 +21,9 @@ use crate::types::{Field, Type};
 /// Room for the largest row that a node stores, in hexadecimal.
 const MAX_MESSAGE_BYTES: usize = 2 * meshrow_store::MAX_ROW_BYTES + (1 << 20);
 const READ_BYTES: usize = 4 << 10;
-/// Buffers larger than this are given back.
+/// A session that waits for its client keeps no larger buffer than this.
+const IDLE_BYTES: usize = 2 * READ_BYTES;
+/// A longer message needs a reservation, and its buffer is given back at once.
 const BUFFER_BYTES: usize = 64 << 10;
 /// A message is in memory this many times: as it came, decoded, and on its way to the writer.
 const COPIES: usize = 3;
@@ -199,7 +201,7 @@ impl Wire {
             self.output.extend_from_slice(&mapped::in_memory(messages));
             return self.make_room().await;
         }
-        self.flush().await?;
+        self.write_out().await?;
         let _sending = Sending::begin();
         while let Some(piece) = next_piece(&mut messages) {
             self.socket.write_all(&mapped::in_memory(piece)).await?;
@@ -213,15 +215,56 @@ impl Wire {
             return Ok(());
         }
         let _sending = Sending::begin();
-        self.flush().await
+        self.write_out().await
     }
 
+    /// Sends all that the client waits for. It may then stay idle for as long as it likes.
     pub async fn flush(&mut self) -> Result<()> {
+        self.write_out().await?;
+        for buffer in [&mut self.input, &mut self.output] {
+            // Its capacity leaves out what has been consumed.
+            if buffer.is_empty() && buffer.try_reclaim(IDLE_BYTES + 1) {
+                *buffer = BytesMut::new();
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_out(&mut self) -> Result<()> {
         self.socket.write_all(&self.output).await?;
         self.output.clear();
         if self.output.capacity() > 4 * BUFFER_BYTES {
             self.output = BytesMut::new();
         }
         Ok(self.socket.flush().await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pgwire::messages::simplequery::Query;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_idle_session_keeps_no_room_for_its_last_query_or_result() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = MaybeTls::Plain(listener.accept().await.unwrap().0);
+        let (mut wire, mut query) = (Wire::new(socket, BytesMut::new()), BytesMut::new());
+        Query::new("x".repeat(60_000)).encode(&mut query).unwrap();
+        let received = tokio::spawn(async move {
+            client.write_all(&query).await.unwrap();
+            tokio::io::copy(&mut client, &mut tokio::io::sink()).await.unwrap()
+        });
+        wire.receive().await.unwrap();
+        for _ in 0..100 {
+            wire.send_encoded(&[0; 1000]).await.unwrap();
+        }
+        wire.flush().await.unwrap();
+        assert!(!wire.output.try_reclaim(10_000) && !wire.input.try_reclaim(10_000));
+        drop(wire);
+        assert_eq!(received.await.unwrap(), 100_000);
     }
 }

@@ -8,4 +8,4 @@
 
 **Fix.** That refusal is no longer noted.
 
-**Test.** Only the finder's script shows it. The project has no test of it yet.
+**Test.** `a_reply_past_its_share_stays_in_memory_if_the_disk_refuses_it`.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use meshrow_api::{self as api, ApiError, ChangeKind, Code, QueryEvent};
 use meshrow_core::mapped::Watch;
 use meshrow_store::Spool;
+use meshrow_store::budget::LONG_REPLY_BYTES;
 use rusqlite::types::ValueRef;
 use serde::Serialize;
 
@@ -123,7 +124,8 @@ impl Lines {
 
     pub fn finish(self) -> Result<Bytes> {
         let lines = self.spool.finish()?;
-        // Small ones are kept in their thousands, and their buffers may be half empty.
-        Ok(if lines.len() < 64 << 10 { Bytes::copy_from_slice(&lines) } else { lines })
+        // Small ones are kept in their thousands, and their buffers may be half empty. A copy of a long one
+        // would not count against its share of the budget.
+        Ok(if lines.len() < LONG_REPLY_BYTES { Bytes::copy_from_slice(&lines) } else { lines })
     }
 }

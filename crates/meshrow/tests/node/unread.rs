@@ -104,6 +104,65 @@ fn a_connection_with_many_short_replies_unread_is_refused_before_others_are() {
     node.assert_unharmed();
 }
 
+/// Large work is the very first thing that a node refuses.
+#[track_caller]
+fn assert_takes_large_work(node: &Confined) {
+    let reply = node.query("", "SELECT length(randomblob(8000000))");
+    assert_ne!(reply.status, 429, "large work is refused: {}", reply.body);
+    assert_eq!(reply.rows()[0][0], 8_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_connections_with_a_few_short_replies_unread_leave_room() {
+    let read = r#""SELECT * FROM items WHERE id IN (1, 2)""#;
+    let write = r#"["UPDATE items SET value = value WHERE id IN (1, 2) RETURNING *"]"#;
+    for (path, body) in [("/v1/queries", read), ("/v1/transactions", write)] {
+        let node = Confined::start();
+        table_of_a_megabyte_and_a_half(&node);
+        let stalled = Vec::from_iter((0..300).map(|_| {
+            let mut client = Stalled::on(&node);
+            let answered: usize = (0..30).map(|_| client.ask(1, path, body)).sum();
+            assert!(answered > 0, "{path} is refused on a new connection");
+            client
+        }));
+        assert_has_room(&node).await;
+        assert_takes_large_work(&node);
+        drop(stalled);
+        node.assert_unharmed();
+    }
+}
+
+/// In each round, a new listener of each subscription stalls in a step of about this size.
+fn stall_in_steps(node: &Confined, rounds: usize, subscriptions: usize, bytes: usize) -> Stalled {
+    let mut client = Stalled::on(node);
+    for round in 0..rounds {
+        for number in 0..subscriptions {
+            let sql = json!(format!("SELECT *, {number}, hex(zeroblob({})) FROM items", bytes / 2));
+            assert_eq!(client.ask(1, "/v1/subscriptions?skip_rows=true", &sql.to_string()), 1);
+        }
+        node.write(&format!("REPLACE INTO items VALUES (1, {round})")).ok();
+        if round % 5 == 0 {
+            assert_takes_large_work(node);
+        }
+    }
+    client
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn listeners_that_stall_in_different_long_steps_leave_room() {
+    let node = Confined::start();
+    let client = stall_in_steps(&node, 66, 5, 900_000);
+    assert_has_room(&node).await;
+    drop(client);
+    node.assert_unharmed();
+}
+
+#[test]
+#[should_panic = "large work is refused"]
+fn known_issue_that_thousands_of_listeners_that_stall_in_different_short_steps_fill_the_heap() {
+    stall_in_steps(&Confined::start(), 400, 25, 32_000);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn unread_repeats_of_a_keyed_write_stay_within_the_budget() {
     let node = Confined::start();

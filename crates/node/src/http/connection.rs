@@ -217,6 +217,7 @@ impl Connection {
         let is_answered = shortcut::body_bytes(&request).map(|_| Arc::default());
         self.is_answered.lock().clone_from(&is_answered);
         let refusal = refusal.or_else(|| guard::lack_of_room(self.full.as_ref(), &request));
+        let refusal = refusal.or_else(|| self.outbox.refusal_of_write(&request));
         let mut tally = (is_public || refusal.is_some()).then(|| self.unheeded.count());
         let (slot, unheeded) = (self.outbox.slot_for(&request, &self.node), self.unheeded.clone());
         let awaits_word = request.headers().contains_key(EXPECT) && !request.body().is_end_stream();

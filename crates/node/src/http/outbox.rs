@@ -5,25 +5,44 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use axum::body::{Body, HttpBody};
 use axum::response::Response;
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::{Request, Version};
 use meshrow_api::{ApiError, Code};
 use meshrow_store::budget::{self, LONG_REPLY_BYTES};
 
 use super::routes::{QUERIES, TRANSACTIONS};
-use super::{confirmed, guard};
+use super::{confirmed, guard, reply};
 use crate::Node;
 
 /// This many short replies, unread on one connection, count as a long one.
 const FEW: usize = 32;
+/// A short reply of this size or more also counts by its bytes.
+const WEIGHED_BYTES: usize = LONG_REPLY_BYTES / FEW;
+/// Once those take one part in this many of the budget, no connection adds to a long reply's worth of them.
+const WEIGHED_PART: usize = 8;
 /// The memory budget for each open stream. A stalled one takes about half of that.
 const BUDGET_FOR_STREAM: usize = 16 << 10;
 
 static STREAMS: AtomicUsize = AtomicUsize::new(0);
+static WEIGHED: AtomicUsize = AtomicUsize::new(0);
 
-/// One connection's. Each unread reply of HTTP/2 holds a clone, unless it is a stream.
+/// One connection's part of [`WEIGHED`]. Each unread reply of HTTP/2 holds a clone, unless it is a stream.
 #[derive(Clone, Default)]
-pub(super) struct Outbox(Arc<()>);
+pub(super) struct Outbox(Arc<AtomicUsize>);
+
+/// Counts a reply until the last of it has been sent.
+struct Unread {
+    outbox: Outbox,
+    bytes: usize,
+}
+
+impl Drop for Unread {
+    fn drop(&mut self) {
+        self.outbox.0.fetch_sub(self.bytes, Relaxed);
+        WEIGHED.fetch_sub(self.bytes, Relaxed);
+    }
+}
 
 /// For the reply to one request.
 pub(super) struct Slot {
@@ -42,6 +61,38 @@ impl Outbox {
             outbox: (request.version() == Version::HTTP_2).then(|| self.clone()),
         }
     }
+
+    /// Fails if this connection must read some of its short replies before it gets more.
+    fn check_weight(&self) -> Result<(), ApiError> {
+        if self.0.load(Relaxed) < LONG_REPLY_BYTES
+            || WEIGHED.load(Relaxed) < budget::memory() / WEIGHED_PART
+        {
+            return Ok(());
+        }
+        let message =
+            "this connection has replies unread, and the node has no memory budget for more";
+        Err(ApiError::new(Code::Overloaded, message))
+    }
+
+    /// A write's reply cannot be refused, so the write is, before it runs.
+    pub fn refusal_of_write<B>(&self, request: &Request<B>) -> Option<Response> {
+        let error = self.check_weight().err().filter(|_| request.uri().path() == TRANSACTIONS)?;
+        Some(reply::of_write(Err(error)))
+    }
+
+    fn follow(self, reply: Bytes) -> Bytes {
+        let bytes = reply.len();
+        if !is_weighed(bytes) {
+            return budget::attached(reply, self);
+        }
+        self.0.fetch_add(bytes, Relaxed);
+        WEIGHED.fetch_add(bytes, Relaxed);
+        budget::attached(reply, Unread { outbox: self, bytes })
+    }
+}
+
+fn is_weighed(bytes: usize) -> bool {
+    (WEIGHED_BYTES..LONG_REPLY_BYTES).contains(&bytes)
 }
 
 impl Slot {
@@ -52,6 +103,9 @@ impl Slot {
         let is_behind = self.outbox.as_ref().is_some_and(|it| Arc::strong_count(&it.0) > FEW);
         if self.only_reads && (is_long || is_behind) {
             budget::check_long_reply()?;
+        }
+        if self.only_reads && length.is_some_and(|it| is_weighed(it as usize)) {
+            self.outbox.as_ref().map_or(Ok(()), Outbox::check_weight)?;
         }
         if length.is_none() && self.only_reads {
             let place = Place::take()?;
@@ -67,7 +121,7 @@ impl Slot {
         }
         if let Some(outbox) = self.outbox.filter(|_| length.is_some()) {
             let whole = body.collect().await.map_err(|it| ApiError::new(Code::Internal, it))?;
-            body = budget::attached(whole.to_bytes(), outbox).into();
+            body = outbox.follow(whole.to_bytes()).into();
         }
         Ok(Response::from_parts(head, confirmed::body(body)))
     }

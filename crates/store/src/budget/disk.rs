@@ -97,6 +97,11 @@ pub fn free_disk(path: &Path) -> u64 {
     free_bytes(rustix::fs::statvfs(path))
 }
 
+/// Whether clients' files have under half of their room on the disk that holds `path`.
+pub(crate) fn is_half_unclaimed(path: &Path) -> bool {
+    CLAIMED.load(Relaxed) < MAX_BYTES.min(free_disk(path)) / 2
+}
+
 /// For one of the node's own scratch files, whose final size nobody knows. Fails once it has taken
 /// more than it leaves, on a disk that is nearly full.
 pub fn check_growth(file: &File) -> io::Result<()> {
@@ -210,6 +215,7 @@ mod tests {
     use std::io::Write;
 
     use super::*;
+    use crate::budget::{LONG_REPLY_BYTES, Waiting, confine};
     use crate::memory::spool::Spool;
 
     #[test]
@@ -221,6 +227,42 @@ mod tests {
         assert!(scratch.read_exact_at(&mut [0; 100], 0).is_ok());
         assert!(scratch.read_exact_at(&mut [0; 100], 8450).is_err());
         assert!(scratch.into_map().is_err());
+    }
+
+    /// Takes all that is left of a share, however large the budget is.
+    fn fill(mut share: Waiting) -> Waiting {
+        let sizes = (0..usize::BITS - 1).rev().map(|bit| 1 << bit);
+        sizes.fold(0, |taken, more| if share.cover(taken + more) { taken + more } else { taken });
+        share
+    }
+
+    /// Whether a statement's long output goes to a file. It must arrive whole either way.
+    fn goes_to_file(mut spool: Spool) -> bool {
+        let long = vec![7; 3 * LONG_REPLY_BYTES];
+        let write = || long.chunks(1000).try_for_each(|row| spool.write_all(row));
+        confine(write).unwrap().unwrap();
+        let bytes = spool.finish().unwrap();
+        assert!(bytes == long);
+        mapped::is_mapped(&bytes)
+    }
+
+    #[test]
+    fn a_reply_past_its_share_stays_in_memory_if_the_disk_refuses_it() {
+        let (dir, _unread) = (tempfile::tempdir().unwrap(), fill(Waiting::reply()));
+        assert!(goes_to_file(Spool::for_reply(dir.path().into())));
+        CLAIMED.fetch_add(MAX_BYTES, Relaxed);
+        let _others = Claim(MAX_BYTES);
+        assert!(!goes_to_file(Spool::for_reply(dir.path().into())));
+    }
+
+    #[test]
+    fn steps_past_their_share_leave_replies_theirs_and_half_of_the_disks_room() {
+        let (dir, _kept) = (tempfile::tempdir().unwrap(), fill(Waiting::step()));
+        let reply = || Spool::for_reply(dir.path().into());
+        assert!(goes_to_file(reply().shared()) && !goes_to_file(reply()));
+        CLAIMED.fetch_add(MAX_BYTES / 2, Relaxed);
+        let _others = Claim(MAX_BYTES / 2);
+        assert!(!goes_to_file(reply().shared()));
     }
 
     #[test]

@@ -20,8 +20,8 @@ mod work;
 
 pub use self::descriptors::{check_files, socket_ceiling};
 pub(crate) use self::disk::Appetite;
-pub(crate) use self::disk::check_room;
 pub use self::disk::{Claim, ScratchFile, check_growth, free_disk};
+pub(crate) use self::disk::{check_room, is_half_unclaimed};
 pub(crate) use self::effort::{NOTED_BYTES, note_value};
 pub use self::effort::{
     STEPS_ALONE, STEPS_SHARED, admit_call, allowance, bound_functions, bounded, too_long,
@@ -37,7 +37,7 @@ pub use self::overtime::watched;
 pub(crate) use self::page_file::PageFile;
 pub use self::statement::{STACK_BYTES, compiling, confine, unconfined};
 pub(crate) use self::statement::{
-    forget, is_confined, may_allocate, may_descend, optionally, refusal,
+    forget, is_confined, may_allocate, may_descend, optionally, refusal, reserve_for_call,
 };
 pub(crate) use self::temporary::limit_temporary_files;
 pub use self::tidy::keep_tidy;

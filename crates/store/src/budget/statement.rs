@@ -158,7 +158,7 @@ pub(crate) fn optionally<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// Room for a function that the SQL has called to take `bytes` outside SQLite.
-pub(super) fn reserve_for_call(bytes: usize) -> Result<heap::Reservation, ApiError> {
+pub(crate) fn reserve_for_call(bytes: usize) -> Result<heap::Reservation, ApiError> {
     if bytes.cast_signed() <= GRANTED_BYTES {
         return Ok(heap::Reservation::default());
     }

@@ -15,16 +15,16 @@ use super::heap;
 pub const LONG_REPLY_BYTES: usize = 32 << 10;
 /// What TLS may hold for a client that does not read.
 pub const TLS_BUFFER_BYTES: usize = 32 << 10;
-/// Long replies on the heap may take one part in this many of the budget.
-const REPLIES_PART: usize = 16;
-/// The same for pieces. Those that were cut before a crowd came keep their size, so they can take a few
-/// times that.
+/// Pieces may take one part in this many of the budget. Those that were cut before a crowd came keep their
+/// size, so they can take a few times that.
 const PIECES_PART: usize = 64;
 const PIECE_BYTES: (usize, usize) = (2 << 10, 64 << 10);
 /// This lies between the percentage that subscriptions may fill and the one at which small work stops.
 const LONG_REPLIES_UNTIL: usize = 55;
 
-static WAITING: AtomicUsize = AtomicUsize::new(0);
+static REPLIES: Share = Share { part: 16, taken: AtomicUsize::new(0) };
+/// Subscriptions keep their recent steps even if every listener is prompt, so those would leave replies no room.
+static STEPS: Share = Share { part: 8, taken: AtomicUsize::new(0) };
 static SENDING: AtomicUsize = AtomicUsize::new(0);
 
 /// Fails unless there is room for a reply that its client may leave unread.
@@ -33,30 +33,46 @@ pub fn check_long_reply() -> Result<(), ApiError> {
     if has_room { Ok(()) } else { Err(heap::shortage(0)) }
 }
 
-/// One reply's part of the share, until this is dropped.
-#[derive(Default)]
-pub(crate) struct Waiting(usize);
+struct Share {
+    /// It is one part in this many of the budget.
+    part: usize,
+    taken: AtomicUsize,
+}
+
+/// Some bytes of a share, until this is dropped.
+pub(crate) struct Waiting {
+    share: &'static Share,
+    bytes: usize,
+}
 
 impl Waiting {
+    pub fn reply() -> Self {
+        Self { share: &REPLIES, bytes: 0 }
+    }
+
+    pub fn step() -> Self {
+        Self { share: &STEPS, bytes: 0 }
+    }
+
     /// Makes it cover `bytes`, if there is room.
     pub fn cover(&mut self, bytes: usize) -> bool {
-        let more = bytes.next_multiple_of(LONG_REPLY_BYTES).saturating_sub(self.0);
-        let add = |all| Some(all + more).filter(|all| *all <= heap::memory() / REPLIES_PART);
-        let fits = more == 0 || WAITING.fetch_update(Relaxed, Relaxed, add).is_ok();
-        self.0 += if fits { more } else { 0 };
+        let more = bytes.next_multiple_of(LONG_REPLY_BYTES).saturating_sub(self.bytes);
+        let add = |all| Some(all + more).filter(|all| *all <= heap::memory() / self.share.part);
+        let fits = more == 0 || self.share.taken.fetch_update(Relaxed, Relaxed, add).is_ok();
+        self.bytes += if fits { more } else { 0 };
         fits
     }
 
     /// Lasts as long as these bytes do.
     pub fn attach(self, bytes: Bytes) -> Bytes {
-        if self.0 == 0 { bytes } else { attached(bytes, self) }
+        if self.bytes == 0 { bytes } else { attached(bytes, self) }
     }
 }
 
 impl Drop for Waiting {
     fn drop(&mut self) {
-        if self.0 > 0 {
-            WAITING.fetch_sub(self.0, Relaxed);
+        if self.bytes > 0 {
+            self.share.taken.fetch_sub(self.bytes, Relaxed);
         }
     }
 }

@@ -24,7 +24,8 @@ pub struct Spool {
     file: Option<ScratchFile>,
     spilled: usize,
     for_reply: bool,
-    /// Present if the bytes will last for as long as one client likes.
+    is_step: bool,
+    /// Present if the bytes will last for as long as a client likes.
     waiting: Option<Waiting>,
 }
 
@@ -37,19 +38,20 @@ impl Spool {
             file: None,
             spilled: 0,
             for_reply: false,
+            is_step: false,
             waiting: None,
         }
     }
 
     /// A spool whose file counts against the room for clients' temporary files.
     pub(crate) fn for_reply(dir: Arc<Path>) -> Self {
-        Self { for_reply: true, waiting: Some(Waiting::default()), ..Self::new(dir) }
+        Self { for_reply: true, waiting: Some(Waiting::reply()), ..Self::new(dir) }
     }
 
-    /// For bytes that many clients share, and whose keeper has a limit of its own.
+    /// For a subscription's step, which lasts until its slowest listener has read it.
     #[must_use]
     pub fn shared(self) -> Self {
-        Self { waiting: None, ..self }
+        Self { is_step: true, waiting: Some(Waiting::step()), ..self }
     }
 
     /// Gives what an empty spool would make of these bytes, with no copy on the heap. If the disk does not
@@ -59,7 +61,7 @@ impl Spool {
             return bytes;
         }
         if self.may_keep(bytes.len()) && self.is_within_share(bytes.len()) {
-            return self.waiting.unwrap_or_default().attach(bytes);
+            return counted(bytes, self.waiting);
         }
         self.write_out(&bytes).and_then(|()| self.finish()).unwrap_or(bytes)
     }
@@ -85,7 +87,9 @@ impl Spool {
         if self.spilled > 0 {
             return self.spill();
         }
-        if budget::optionally(|| self.spill()).is_err() {
+        // Steps are kept for long, and must not take the room of results that need a file.
+        let must_stay = self.is_step && !budget::is_half_unclaimed(&self.dir);
+        if must_stay || budget::optionally(|| self.spill()).is_err() {
             // The heap has the room that the disk lacks.
             (self.file, self.waiting) = (None, None);
         }
@@ -144,10 +148,21 @@ impl Spool {
     /// Everything written. If it is large, it is [mapped] from the file and takes no heap.
     pub fn finish(mut self) -> io::Result<Bytes> {
         let Some(mut file) = self.file.take() else {
-            return Ok(self.waiting.unwrap_or_default().attach(self.buffer.into()));
+            if self.is_step && self.buffer.len() >= LONG_REPLY_BYTES {
+                // The buffer may be half empty, and the allocator would not shrink it.
+                self.buffer = self.buffer.clone();
+            }
+            return Ok(counted(self.buffer.into(), self.waiting));
         };
         file.write_all_at(&self.buffer, self.spilled as u64)?;
         file.into_map()
+    }
+}
+
+fn counted(bytes: Bytes, waiting: Option<Waiting>) -> Bytes {
+    match waiting {
+        Some(waiting) => waiting.attach(bytes),
+        None => bytes,
     }
 }
 

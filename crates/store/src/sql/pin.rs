@@ -81,7 +81,7 @@ pub(crate) fn install_random(conn: &mut Connection) -> rusqlite::Result<()> {
         }
         let no_memory =
             |_| rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_NOMEM), None);
-        let _room = crate::budget::reserve(length).map_err(no_memory)?;
+        let _room = crate::budget::reserve_for_call(length).map_err(no_memory)?;
         let mut bytes = vec![0; length];
         fill(&mut bytes);
         Ok(bytes)

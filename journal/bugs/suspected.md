@@ -20,4 +20,3 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Wrong answer | A write that a fork's losing side made 3 s before the heal reached the kept side. That is not traced. | |
 | Wrong answer | During an upgrade, only upgraded nodes list one internal index in `sqlite_schema`. | |
 | Hang | After a flood, a node whose storage recovered behind a one-way link got no new rows until the heal. | [one-way links](lost_push_on_one_way_link_stalls_origin.md) |
-| Delay | In CI beside other load, a migration timed out and `pgbench` got `overloaded`. None of that is traced. | |

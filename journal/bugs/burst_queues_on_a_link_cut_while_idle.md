@@ -13,6 +13,8 @@
 | Before | 3 | 5.75 MB | 26.7 s |
 | After | 0 | 2.19 MB | 16.7 s |
 
+A further 192 runs with the fix all passed, with at most 2.19 MB and 17.0 s. So did 1,000 new seeds of the simulator, from 9140000000.
+
 **Wrong guesses.** We suspected [the fix for needless snapshots](connected_peer_takes_needless_snapshot.md), and a shortage of CPU. But the extra bytes were pushes, and slow writes hide the bug: 96 runs on crowded cores received at most 2.21 MB. With 72 nodes on one busy core, 23 runs of 24 took over 30 s instead.
 
 **Cost.** From a peer's silence until its next answer, pushes to it from another region are left to repair beyond 64 KiB.

@@ -134,6 +134,11 @@ impl Attempt {
         self.forced
     }
 
+    /// Whether it waits for a majority's promises, which has no time limit.
+    pub fn awaits_promises(&self) -> bool {
+        matches!(self.phase, Phase::Prepare) && !self.forced
+    }
+
     pub fn as_survey(&mut self) -> Option<&mut Survey> {
         if let Phase::Survey(survey) = &mut self.phase { Some(survey) } else { None }
     }
@@ -288,7 +293,7 @@ impl Attempt {
         let QuorumRound { question, answers, started, .. } = &self.quorum_round;
         let highest = self.quorum_round.highest_promise();
         let outbid = highest > question.ballot;
-        let failed = if matches!(self.phase, Phase::Prepare) && !self.forced {
+        let failed = if self.awaits_promises() {
             // A minority that bids higher gains nothing, and would keep outbidding a forced attempt.
             let counted = answers.iter().filter(|(id, answer)| self.counts(id, answer)).count();
             outbid && (counted >= self.quorum || self.quorum_round.is_full_house(&self.acceptors))

@@ -437,11 +437,13 @@ impl Consensus {
         self.attempt.take_if(|attempt| {
             !wanted || (attempt.is_forced() && !forcing) || attempt.is_outdated(&successors)
         });
+        let restored =
+            self.heard.values().filter(|heard| heard.1).count() >= majority(voters.len());
+        // Force has gone back to a majority that is silent again, and would wait for it for ever.
+        self.attempt.take_if(|attempt| forcing && !restored && attempt.awaits_promises());
         if self.attempt.is_some() || self.next_attempt().is_none_or(|at| now < at) {
             return;
         }
-        let restored =
-            self.heard.values().filter(|heard| heard.1).count() >= majority(voters.len());
         let justified = self.requests.front().is_some_and(|request| request.justified);
         self.attempt = Some(if forcing && (self.blocked || !(justified && restored)) {
             let members = fleet_state.unretired().map(|(id, _)| id).collect();

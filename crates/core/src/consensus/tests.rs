@@ -428,6 +428,16 @@ fn force_first_finishes_a_survivors_value_and_ends_with_a_working_consensus() {
 }
 
 #[test]
+fn force_ends_though_the_lost_voters_answered_just_before_it_began() {
+    let mut fleet = Fleet::new(8, 3, 3);
+    fleet.propose(0);
+    fleet.run_until(|fleet| !fleet.holders().is_empty());
+    [1, 2].into_iter().for_each(|node| fleet.stop(node));
+    let request = fleet.ask(0, Decree::Voters(vec![id(0)]), true);
+    assert_eq!(fleet.outcome(request), Ok(3));
+}
+
+#[test]
 fn force_waits_for_a_decree_that_only_a_bystander_holds() {
     let mut fleet = Fleet::new(9, 3, 1);
     fleet.nodes[2].deaf = true;

@@ -152,6 +152,17 @@ fn schema_changes_retirements_and_wipes_on_either_side_survive_the_upgrade() {
     add_table(&nodes[6], "upgraded");
 }
 
+/// The fourth release's first try can time out, if the node was cut off during a vote.
+pub fn force_out_the_others(n2: &Http) {
+    let force = ["member", "retire", "n0", "n1", "--force", "--url", &n2.url];
+    let run = || std::process::Command::new(BINARY).args(force).output().unwrap();
+    let mut output = run();
+    if String::from_utf8_lossy(&output.stderr).contains("nothing changed: no majority") {
+        output = run();
+    }
+    assert!(output.status.success(), "{output:?}");
+}
+
 /// Forks a fleet of the fourth release, and upgrades these nodes. Then n0 orders n2 to give way.
 /// Also returns n2's member.
 fn fork_and_order(upgraded: &[usize]) -> (Mixed, String) {
@@ -159,8 +170,7 @@ fn fork_and_order(upgraded: &[usize]) -> (Mixed, String) {
     let Mixed { fleet, nodes, .. } = &mixed;
     let loser = nodes[2].status()["member"].as_str().unwrap().to_owned();
     fleet.partition("n2").unwrap();
-    let force = ["member", "retire", "n0", "n1", "--force", "--url", &nodes[2].url];
-    assert!(std::process::Command::new(BINARY).args(force).status().unwrap().success());
+    force_out_the_others(&nodes[2]);
     // Force against n2 would be the order already.
     nodes[0].migrate("CREATE TABLE more (id INTEGER PRIMARY KEY)").ok();
     let token = nodes[0].write("INSERT INTO items VALUES (1, 0)").token();
@@ -251,8 +261,7 @@ fn half_upgraded_after_an_eviction() -> Mixed {
 fn after_an_eviction_members_that_the_fourth_release_forced_out_and_that_passed_no_decree_stop() {
     let Mixed { fleet, nodes, .. } = &half_upgraded_after_an_eviction();
     fleet.partition("n2").unwrap();
-    let force = ["member", "retire", "n0", "n1", "--force", "--url", &nodes[2].url];
-    assert!(std::process::Command::new(BINARY).args(force).status().unwrap().success());
+    force_out_the_others(&nodes[2]);
     fleet.heal().unwrap();
     for node in &nodes[..2] {
         eventually("it stops answering", || node.query("", "SELECT 1").status == 503);

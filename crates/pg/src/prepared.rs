@@ -115,6 +115,7 @@ impl Prepared {
                 let source = &source[tokens[0].offset..tokens[tokens.len() - 1].end()];
                 let tokens = &sql::tokenize(source, Dialect::Postgres);
                 prepared.translate(Request { source, tokens, ..request })?;
+                prepared.locking = sql::locking_clauses(tokens).next().is_some();
             }
             Command::Cursor(it) if let CursorCommand::Declare { query, start, .. } = &**it => {
                 let tokens = &tokens[*start..];
@@ -124,6 +125,12 @@ impl Prepared {
             }
             Command::Ddl(_) if !declared.is_empty() => {
                 fail!(NOT_SUPPORTED, "a schema change takes no parameters")
+            }
+            Command::Ddl(_) if is_locking_view(tokens) => {
+                fail!(
+                    NOT_SUPPORTED,
+                    "a view cannot lock rows: put FOR UPDATE or FOR SHARE in the query that reads it"
+                )
             }
             Command::Ddl(_) => {
                 prepared.sql = sql::plain(source, tokens);
@@ -209,6 +216,11 @@ impl Prepared {
         self.parameters = (0..declared.len().max(inferred.len())).map(parameter).collect();
         self.bound = inferred.len();
     }
+}
+
+/// A stored view is in SQLite's words, which have no locking clause.
+fn is_locking_view(ddl: &[Token]) -> bool {
+    ddl.iter().any(|token| token.is("VIEW")) && sql::locking_clauses(ddl).next().is_some()
 }
 
 /// Whether this is an `INSERT` with a query, or an `UPDATE` with a `FROM` or a subquery in its `SET`.

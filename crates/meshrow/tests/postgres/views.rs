@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshrow_schema::Catalog;
 
 use crate::differential::wire::{Client, Postgres};
-use crate::{Cluster, catch_up, send, text};
+use crate::{Cluster, catch_up, send, state, text};
 
 const TABLES: &str = "
     CREATE TABLE a (id int PRIMARY KEY, x int, note text); CREATE TABLE b (id int PRIMARY KEY, x int);
@@ -202,5 +202,20 @@ async fn names_and_types_that_sqlite_would_take_otherwise_are_right_or_refused()
     ]) {
         let error = client.batch_execute(sql).await.expect_err(sql);
         assert_eq!(error.code().unwrap().code(), "0A000", "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_view_that_locks_rows_is_refused() {
+    let (_cluster, client) = Cluster::start(1).await;
+    for dialect in ["postgres", "sqlite"] {
+        client.batch_execute(&format!("SET meshrow.dialect = {dialect}")).await.unwrap();
+        for query in [
+            "SELECT id FROM accounts FOR UPDATE",
+            "SELECT id FROM (SELECT id FROM accounts FOR SHARE) AS a",
+        ] {
+            let outcome = client.batch_execute(&format!("CREATE VIEW v AS {query}")).await;
+            assert_eq!(state(outcome), "0A000", "{query}");
+        }
     }
 }

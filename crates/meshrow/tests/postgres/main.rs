@@ -15,6 +15,7 @@ mod dump_cases;
 mod dumps;
 mod exact;
 mod indexes;
+mod lookups;
 mod meanings;
 mod migrations;
 mod options;

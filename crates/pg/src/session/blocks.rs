@@ -28,7 +28,10 @@ impl Session {
             return Ok(());
         }
         let transaction = self.begin();
-        transaction.has_queried |= changes || matches!(statement.command, Read { .. } | Catalog);
+        if changes || matches!(statement.command, Read { .. } | Catalog) {
+            transaction.has_queried = true;
+            transaction.lookups.on_query(statement);
+        }
         if statement.locking {
             transaction.locks.on_locking_read(statement);
         }

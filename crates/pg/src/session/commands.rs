@@ -24,13 +24,16 @@ impl Session {
     ) -> Result<Outcome> {
         self.enter(prepared, last)?;
         match &prepared.command {
-            Command::Read { .. } => self.read(prepared, values, layout).await.inspect(|_| {
+            Command::Read { .. } => {
+                let outcome = self.read(prepared, values, layout).await?;
+                self.check_lookups().await?;
                 if let Some(transaction) =
                     self.transaction.as_mut().filter(|_| !self.commit_follows)
                 {
                     transaction.note_read(prepared);
                 }
-            }),
+                Ok(outcome)
+            }
             // The rarer paths are boxed, so that every session need not have room for them.
             Command::Write(_) => Box::pin(self.write(prepared, values, layout, last)).await,
             _ => Box::pin(self.command(prepared, values, layout, last)).await,
@@ -222,6 +225,7 @@ impl Session {
         layout: Layout,
     ) -> Result<Outcome> {
         let (schema, sql) = (self.visible_schema().await?, prepared.sql.clone());
+        self.note_lookup().await?;
         let computed = [TOKEN, "transaction_isolation", "transaction_read_only"];
         let computed =
             computed.into_iter().map(|name| Ok((name, self.show(name)?))).collect::<Result<_>>()?;

@@ -19,6 +19,12 @@ impl Session {
             return Ok(Vec::new());
         };
         let steps = transaction.finish();
+        // With DDL, the steps run on the next version, so the node checks it as it plans.
+        if let Some((version, check)) = transaction.lookups.relied_on
+            && transaction.ddl.is_empty()
+        {
+            transaction.locks.guard(steps.len(), [Step::on_version(version, &self.caller)], check);
+        }
         let has_last = !last.is_empty();
         let outcome = match !has_last && !transaction.has_changes() {
             true => self.confirm_reads(&mut transaction, &steps).await.map(|()| None),
@@ -94,7 +100,9 @@ impl Session {
             let script =
                 Script { previewed: transaction.previewed(), ..script(locks.all(steps), None) };
             let (ddl, base) = (ddl.clone(), transaction.base());
-            let reply = Box::pin(node.migrate_and_commit(ddl, base, script, &options, cancel));
+            let relies_on = transaction.lookups.relied_on.map(|(version, _)| version);
+            let reply =
+                Box::pin(node.migrate_and_commit(ddl, base, relies_on, script, &options, cancel));
             return reply.await.map_err(if writes { Error::from } else { Error::of_ddl });
         }
         let (fewer, since) = locks.if_alone(steps);

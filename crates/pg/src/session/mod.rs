@@ -12,6 +12,7 @@ mod extended;
 mod finish;
 mod lease;
 mod locks;
+mod lookups;
 mod names;
 mod prepare;
 mod simple;
@@ -209,6 +210,7 @@ impl Session {
                 if error.fatal {
                     return Err(error);
                 }
+                let error = Box::pin(self.note_failure(error)).await;
                 let drafted = self.transaction.as_ref().and_then(|it| it.schema());
                 let schema = drafted.or(self.live.as_ref().map(|(_, schema)| schema));
                 let key = schema.and_then(|it| error.key_fields(&it.catalog));

@@ -20,6 +20,7 @@ use meshrow_store::{ChangedKeys, Line, Moment, Rehearsal, Seen, Step, budget};
 use super::cursors::Cursors;
 use super::lease::Lease;
 use super::locks::{Check, Held, Locks};
+use super::lookups::Lookups;
 use super::sources::Sources;
 use crate::error::{Result, fail};
 use crate::prepared::Prepared;
@@ -77,6 +78,7 @@ pub(super) struct Transaction {
     traces: Traces,
     pub keys: ChangedKeys,
     pub sources: Sources,
+    pub lookups: Lookups,
     pub locks: Locks,
     pub cursors: Cursors,
     /// The snapshot that a serializable transaction's reads share until it changes something.
@@ -154,6 +156,7 @@ impl Transaction {
             traces: Traces::default(),
             keys: ChangedKeys::default(),
             sources: Sources::default(),
+            lookups: Lookups::default(),
             locks: Locks::default(),
             cursors: Cursors::default(),
             moment: None,
@@ -300,6 +303,11 @@ impl Transaction {
     /// The schema that its DDL ran on, if the client may rely on what it reached there.
     pub fn base(&self) -> Option<Arc<meshrow_store::Schema>> {
         self.draft.as_ref().filter(|_| self.has_answered_ddl).map(|it| it.base.stored.clone())
+    }
+
+    /// The version of the committed schema from which its own was made.
+    pub fn drafted_on(&self) -> Option<u64> {
+        self.draft.as_ref().map(|drafted| drafted.base.catalog.version)
     }
 
     /// The change that a rehearsal must make first.

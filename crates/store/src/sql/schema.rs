@@ -29,6 +29,8 @@ pub struct Schema {
     catalog: Arc<Catalog>,
     /// If it has a transaction's own DDL, the schema without that.
     base: Option<Arc<Catalog>>,
+    /// What was made for it fits no other version.
+    is_exact: bool,
     hash: OnceLock<u128>,
     normaliser: OnceLock<Normaliser>,
 }
@@ -55,6 +57,12 @@ impl Schema {
     pub fn drafted(&self, catalog: Catalog) -> Arc<Self> {
         let (catalog, base) = (Arc::new(catalog), Some(self.catalog.clone()));
         Arc::new(Self { catalog, base, ..Self::default() })
+    }
+
+    /// Stands for whichever schema has this version, for a statement that names nothing.
+    pub(crate) fn exactly(version: u64) -> Arc<Self> {
+        let catalog = Arc::new(Catalog { version, ..Catalog::default() });
+        Arc::new(Self { catalog, is_exact: true, ..Self::default() })
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
@@ -100,6 +108,9 @@ impl Schema {
     ) -> Result<Cow<'a, Statement>, ApiError> {
         match made_for {
             None => self.convert_for(statement, caller),
+            Some(old) if old.is_exact && old.catalog.version != self.catalog.version => {
+                Err(changed())
+            }
             Some(old) if old == self || old.agrees_with(&self.catalog, &statement.sql) => {
                 caller.check_statement(self, &statement.sql).map(|()| Cow::Borrowed(statement))
             }

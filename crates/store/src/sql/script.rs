@@ -161,6 +161,20 @@ impl Script {
 }
 
 impl Step {
+    /// A step that does nothing, but is a conflict on any other version of the schema.
+    pub fn on_version(version: u64, caller: &Caller) -> Self {
+        let line = Line {
+            statement: Statement::new("SELECT 1 WHERE 0", []),
+            made_for: Some(Schema::exactly(version)),
+            caller: caller.clone(),
+            pin: Pin::at(std::time::UNIX_EPOCH),
+            input: None,
+            copies: false,
+            memo: Memo::default(),
+        };
+        Self::Line(Arc::new(line), Seen::of(&StatementResult::default()))
+    }
+
     /// About how much memory it takes.
     pub fn size(&self) -> usize {
         match self {

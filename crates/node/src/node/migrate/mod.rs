@@ -49,6 +49,8 @@ struct Order {
     if_version: Option<u64>,
     /// The schema on which a transaction has already run it.
     ran_on: Option<Arc<Schema>>,
+    /// The version of the schema that its transaction has inspected, and so must commit on.
+    relies_on: Option<u64>,
     /// When to stop waiting for the voters. It is set once the wait for `after` is over.
     deadline: Instant,
     /// Its client has set no timeout. The default one is meant for missing voters, and not for slow disks.
@@ -94,18 +96,24 @@ impl Node {
 
     /// Applies DDL and then a script, so that every node shows both or neither. Until the vote
     /// begins, waking the waiters of `cancel` gives it up. The DDL's names must still mean what they
-    /// did in the schema that it `ran_on`.
+    /// did in the schema that it `ran_on`, and the schema must still have any version that it `relies_on`.
     pub async fn migrate_and_commit(
         &self,
         ddl: Vec<String>,
         ran_on: Option<Arc<Schema>>,
+        relies_on: Option<u64>,
         script: Script,
         options: &WriteOptions,
         cancel: &Notify,
     ) -> Result<WriteReply, ApiError> {
         let mut cancel = Cancel::new(cancel, &script);
-        self.carry_out(Order { ran_on, ..Order::new(ddl)? }, Some(script), options, &mut cancel)
-            .await
+        self.carry_out(
+            Order { ran_on, relies_on, ..Order::new(ddl)? },
+            Some(script),
+            options,
+            &mut cancel,
+        )
+        .await
     }
 
     async fn carry_out(
@@ -149,7 +157,9 @@ impl Node {
                     break (base, WriteReply { notes, ..WriteReply::default() });
                 };
                 drop((turn, pending));
-                let script = cancel.unless(self.without_stages(script, options)).await??;
+                let mut script = cancel.unless(self.without_stages(script, options)).await??;
+                let check = order.relies_on.map(|it| Step::on_version(it, &options.caller));
+                Arc::make_mut(&mut script.steps).extend(check);
                 return Ok(WriteReply { notes, ..self.run_script(script, options, cancel).await? });
             }
             let (_fork, took) = cancel.unless(self.begin_early(&change, options)).await?;
@@ -355,6 +365,7 @@ impl Order {
             key: None,
             if_version: None,
             ran_on: None,
+            relies_on: None,
             deadline: Instant::now(),
             outwaits_disks: false,
             excused: Duration::ZERO,

@@ -65,14 +65,17 @@ impl Node {
             );
             return Err(ApiError::new(Code::Conflict, error));
         }
+        let changed =
+            || ApiError { statement: Some(0), ..ApiError::new(Code::Conflict, SCHEMA_CHANGED) };
+        if order.relies_on.is_some_and(|version| version != catalog.version) {
+            return Err(changed());
+        }
         order.ran_on.as_ref().map_or(Ok(()), |old| old.check_ddl(&catalog, &order.ddl))?;
         // The client was told that its DDL had run, so what only a newer schema refuses is a conflict.
         let is_rerun =
             order.ran_on.as_ref().is_some_and(|it| it.catalog().version != catalog.version);
         let mut change = plan(catalog, order).await.map_err(|error| match error.code {
-            Code::BadSql if is_rerun => {
-                ApiError { statement: Some(0), ..ApiError::new(Code::Conflict, SCHEMA_CHANGED) }
-            }
+            Code::BadSql if is_rerun => changed(),
             _ => error,
         })?;
         if change.redefines_tables() && !self.0.disk.with_fleet_state(FleetState::has_format_4) {

@@ -56,6 +56,7 @@ impl Node {
             key: None,
             if_version: None,
             ran_on: None,
+            relies_on: None,
             deadline,
             outwaits_disks: false,
             excused: Duration::ZERO,

@@ -1,0 +1,106 @@
+//! What a transaction learns about the schema while another client changes it.
+
+use tokio_postgres::Client;
+
+use crate::{Cluster, send, state, text};
+
+const START: &str = "DROP TABLE IF EXISTS t; DROP TABLE IF EXISTS turn;
+    CREATE TABLE t (id int PRIMARY KEY, price int); CREATE TABLE turn (id int PRIMARY KEY, n int);
+    INSERT INTO t VALUES (1, 5); INSERT INTO turn VALUES (1, 0)";
+const HAS_COLUMN: &str =
+    "SELECT count(*) FROM information_schema.columns WHERE column_name = 'currency'";
+const ADD: &str = "ALTER TABLE t ADD COLUMN IF NOT EXISTS currency text";
+const TO_CENTS: &str = "UPDATE t SET price = price * 100";
+const TAKE_TURN: &str = "UPDATE turn SET n = n + 1";
+
+async fn two_clients() -> (Cluster, Client, Client) {
+    let cluster = Cluster::empty(1, &[]);
+    let (client, other) = (cluster.connect("n0").await, cluster.connect("n0").await);
+    (cluster, client, other)
+}
+
+#[tokio::test]
+async fn a_migration_that_is_guarded_by_a_lookup_runs_once() {
+    let (_cluster, client, other) = two_clients().await;
+    for begin in [
+        "BEGIN; SELECT id FROM turn FOR UPDATE",
+        "BEGIN; SELECT oid FROM pg_class WHERE relname = 't' FOR UPDATE",
+        "BEGIN ISOLATION LEVEL SERIALIZABLE",
+        &format!("BEGIN; {TAKE_TURN}"),
+    ] {
+        for mine in
+            [ADD, "CREATE TABLE IF NOT EXISTS turn (id int PRIMARY KEY)", "SAVEPOINT no_ddl"]
+        {
+            for (probes, has_rival) in [(false, true), (true, true), (false, false), (true, false)]
+            {
+                other.batch_execute(START).await.unwrap();
+                send(&client, begin).await;
+                if probes {
+                    send(&client, "SAVEPOINT s").await;
+                    assert_eq!(state(client.query("SELECT currency FROM t", &[]).await), "42703");
+                    send(&client, "ROLLBACK TO s").await;
+                } else {
+                    assert_eq!(text(&client, HAS_COLUMN).await, "0");
+                }
+                if has_rival {
+                    other.batch_execute(&format!("{ADD}; {TO_CENTS}; {TAKE_TURN}")).await.unwrap();
+                }
+                send(&client, &format!("{mine}; {TO_CENTS}")).await;
+                let outcome = client.batch_execute("COMMIT").await;
+                let price = text(&other, "SELECT price FROM t").await;
+                assert_eq!(price, "500", "{begin}; {mine}: {probes}, {has_rival}, {outcome:?}");
+                if has_rival {
+                    assert_eq!(state(outcome), "40001");
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn ddl_without_rows_fails_if_a_checked_lookup_is_outdated() {
+    let (_cluster, client, other) = two_clients().await;
+    other.batch_execute(START).await.unwrap();
+    send(&client, &format!("BEGIN ISOLATION LEVEL SERIALIZABLE; {HAS_COLUMN}; DROP TABLE turn"))
+        .await;
+    send(&other, ADD).await;
+    assert_eq!(state(client.batch_execute("COMMIT").await), "40001");
+}
+
+#[tokio::test]
+async fn a_lookup_is_not_checked_where_a_read_would_not_be() {
+    let (_cluster, client, other) = two_clients().await;
+    for first in ["SELECT 1", TAKE_TURN] {
+        other.batch_execute(START).await.unwrap();
+        send(&client, &format!("BEGIN; {first}; {HAS_COLUMN}")).await;
+        send(&other, ADD).await;
+        assert_eq!(text(&client, HAS_COLUMN).await, "1");
+        send(&client, &format!("{TO_CENTS}; COMMIT")).await;
+    }
+}
+
+#[tokio::test]
+async fn the_catalog_and_the_rows_are_of_one_moment() {
+    let (_cluster, client, other) = two_clients().await;
+    let price = "SELECT price FROM t";
+    for (first, second) in [(price, HAS_COLUMN), (HAS_COLUMN, price)] {
+        other.batch_execute(START).await.unwrap();
+        send(&client, &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {first}")).await;
+        other.batch_execute(&format!("{ADD}; {TO_CENTS}")).await.unwrap();
+        assert_eq!(state(client.batch_execute(second).await), "40001");
+        send(&client, "ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn a_transaction_with_ddl_is_not_told_of_an_old_schema() {
+    let (_cluster, client, other) = two_clients().await;
+    for lookup in [HAS_COLUMN, "SELECT currency FROM t"] {
+        other.batch_execute(START).await.unwrap();
+        send(&client, &format!("BEGIN; CREATE TABLE mine (id int PRIMARY KEY); {HAS_COLUMN}"))
+            .await;
+        send(&other, ADD).await;
+        assert_eq!(state(client.batch_execute(lookup).await), "40001");
+        send(&client, "ROLLBACK").await;
+    }
+}

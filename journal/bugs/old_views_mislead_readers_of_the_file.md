@@ -6,7 +6,7 @@
 
 **Cause.** Both fixes applied only to what was created afterwards.
 
-**Fix.** Once the fleet has format 5, a voter proposes a schema change that gives them today's text. It is an ordinary decree, so all nodes get the same text at the same point. It touches no row. A schema that needs none gets none.
+**Fix.** Once the fleet has format 5, a voter proposes a schema change that gives them today's guards and clocks. It is an ordinary decree, so all nodes get the same text at the same point. It touches no row. A schema that needs none gets none.
 
 **Cost.** A program with an older SQLite now gets an error where it could have got a wrong value, as it does from a new view. The schema's version rises by one.
 

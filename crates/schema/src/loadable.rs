@@ -145,8 +145,12 @@ impl<'f> Loadable<'f> {
     }
 
     /// Spells out the strings that have line endings, which the `sqlite3` shell and editors change.
+    /// Numbers lose their separators, which the first release allowed.
     fn finish(&mut self, name: &str, sql: String, is_valid: impl Fn(&str) -> bool) -> String {
         let spelt = guards::with_replaced(&sql, |token| {
+            if token.kind == Kind::Number && token.text.contains('_') {
+                return Some(token.text.replace('_', ""));
+            }
             let hex = || const_hex::display(token.unquoted()).to_string();
             // A cast would have an affinity.
             has_line_ending(token).then(|| format!("(X'{}' || '')", hex()))

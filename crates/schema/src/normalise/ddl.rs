@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshrow_model::Params;
 use meshrow_values::Type;
 
+use super::clock::{Wording, sharpen};
 use super::reader::{Read, Reader};
 use super::relations::{Columns, Relations, defined};
-use super::rewrite::{constant, rewrite};
+use super::rewrite::{Edits, constant, rewrite};
 use crate::error::refuse;
 use crate::forms::as_written;
 use crate::lexer::tokenize;
@@ -22,6 +23,16 @@ pub(crate) fn view(catalog: &Catalog, sql: &str) -> Result<String, Error> {
     let mut reader = Reader::new(&relations, &tokens);
     let read = reader.view().map(drop);
     finish(&reader, read, sql)
+}
+
+/// The same with only its clocks converted. The node reads those exactly anyway, so its rows stay.
+pub(crate) fn view_with_portable_clocks(catalog: &Catalog, sql: &str) -> Option<String> {
+    let (tokens, mut edits) = (tokenize(sql), Edits::new());
+    let relations = Relations::behind(catalog, &tokens);
+    let mut reader = Reader::new(&relations, &tokens);
+    reader.view().ok()?;
+    sharpen(&reader, Wording::Portable, &mut edits);
+    super::rewrite::finish(&reader, sql, edits).ok()
 }
 
 /// Constants, each with the type that it meets and a number that tells equal ones apart. Their places

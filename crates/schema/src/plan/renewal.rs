@@ -11,8 +11,8 @@ use crate::syntax::TableSyntax;
 use crate::{Catalog, Change, Error, Generated, Table, View, guards, oldest, quote};
 
 impl Change {
-    /// Gives them the text that they would get if they were created again. It touches no row, and is
-    /// absent if all have that text.
+    /// Gives them the guards and clocks that they would get if they were created again. It touches no
+    /// row, and is absent if all have those.
     pub fn renewal(catalog: &Catalog) -> Result<Option<Self>, Error> {
         let tables = catalog.tables.iter().filter_map(|it| Some((it, renewed_table(it)?)));
         let views = catalog.views.iter().filter_map(|it| Some((it, renewed_view(catalog, it)?)));
@@ -40,10 +40,14 @@ fn renewed_table(table: &Table) -> Option<String> {
     Some(guards::marked(&table.sql, starts)).filter(|it| *it != table.sql)
 }
 
+/// Its constants stay as they are, since converting them would change its rows.
 /// One that today's rules would refuse still gets its guards.
 fn renewed_view(catalog: &Catalog, view: &View) -> Option<String> {
-    let converted = ddl::view(catalog, &view.sql).ok();
-    let is_final = |sql: &str| ddl::view(catalog, sql).is_ok_and(|again| again == sql);
+    let convert = |sql: &str| {
+        ddl::view(catalog, sql).ok().and_then(|_| ddl::view_with_portable_clocks(catalog, sql))
+    };
+    let converted = convert(&view.sql);
+    let is_final = |sql: &str| convert(sql).is_some_and(|again| again == sql);
     let converted = converted
         .filter(|it| *it != view.sql && oldest::check_depth(&tokenize(it)).is_ok() && is_final(it));
     let sql = converted.as_ref().unwrap_or(&view.sql);

@@ -208,6 +208,33 @@ fn one_renewal_mends_an_old_schema_and_a_new_schema_needs_none() {
 }
 
 #[test]
+fn a_renewal_keeps_the_rows_of_a_view_whose_constants_were_never_converted() {
+    let node = crate::Node::with("CREATE TABLE s (k INT PRIMARY KEY, at TIMESTAMP, f BOOLEAN)");
+    let views = "CREATE VIEW a AS SELECT k FROM s WHERE at > '2020-01-02';
+        CREATE VIEW b AS SELECT k FROM s WHERE f = 'true';
+        CREATE VIEW c AS SELECT k FROM s WHERE at > '2020-01-02' AND at <= CURRENT_TIMESTAMP";
+    apply(&node.conn, &plan_unjudged(&node.catalog(), &[views]).unwrap()).unwrap();
+    node.run("INSERT INTO s VALUES (1, '2020-01-02 00:00:00', 1)");
+    let shown = || ["a", "b", "c"].map(|it| node.rows(&format!("SELECT * FROM {it}")));
+    let before = shown();
+    apply(&node.conn, &Change::renewal(&node.catalog()).unwrap().unwrap()).unwrap();
+    assert_eq!(shown(), before);
+    assert!(node.catalog().views.iter().all(|it| !it.sql.contains("CURRENT_TIMESTAMP")));
+    assert_eq!(Change::renewal(&node.catalog()).unwrap(), None);
+}
+
+#[test]
+fn a_dump_hides_the_separators_of_numbers() {
+    let node = crate::Node::with("CREATE TABLE s (k INT PRIMARY KEY, n INT DEFAULT 10000)");
+    let catalog = node.catalog();
+    let mut table = catalog.table("s").unwrap().clone();
+    table.sql = table.sql.replace("10000", "10_000");
+    let (sql, _) = meshrow_schema::Loadable::new(&node.conn, &catalog).table(&table).unwrap();
+    assert!(meshrow_schema::lexer::tokens(&sql).any(|it| it.text == "10000"), "{sql}");
+    assert_eq!(without_guards(&sql), table.sql);
+}
+
+#[test]
 fn a_json_key_is_not_taken_for_the_column_of_its_name() {
     let stored_with = |key: &str| {
         let file = File::new();

@@ -225,6 +225,10 @@ impl Identity {
         self.last.iter().any(|it| it.0 == origin)
     }
 
+    pub fn shares_log_with(&self, other: &Self) -> bool {
+        self.is_of_log(other.log)
+    }
+
     pub fn is_of_log(&self, id: u64) -> bool {
         self.log == id
     }

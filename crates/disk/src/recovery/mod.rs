@@ -45,7 +45,9 @@ pub fn recover(dir: &Directory, options: &Options) -> Result<Recovered, Error> {
 
 /// Whether no file shows any sign of a fleet. Changes nothing that holds data.
 pub fn holds_nothing(dir: &Directory) -> Result<bool, Error> {
-    if Identity::load(dir)?.is_some_and(|identity| identity.has_fleet()) {
+    if let Some(identity) = Identity::load(dir)?.filter(Identity::has_fleet)
+        && !set_aside::has_files_of(dir, &identity)?
+    {
         return Ok(false);
     }
     check_usable(dir)?;

@@ -59,6 +59,15 @@ pub fn members(dir: &Path) -> Vec<MemberId> {
     kept.chain(stranded::salvaged::members(dir).unwrap_or_default()).collect()
 }
 
+/// Whether the last folder has this identity's log. A node that is killed just after the move has yet
+/// to write the identity of its new files.
+pub fn has_files_of(dir: &Directory, identity: &Identity) -> Result<bool, Error> {
+    let Some(folder) = folders(dir)?.pop().filter(|it| it.join(LOG).exists()) else {
+        return Ok(false);
+    };
+    Ok(Identity::load_from(&folder)?.is_some_and(|it| it.shares_log_with(identity)))
+}
+
 fn new_folder(dir: &Directory) -> io::Result<PathBuf> {
     let last = folders(dir)?.pop();
     let number = last.and_then(|path| path.file_name()?.to_str()?.parse::<u32>().ok());

@@ -3,6 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use meshrow_client::api::Value;
 use meshrow_client::api::words::count;
+use meshrow_schema::lexer::{calls, tokenize};
 use meshrow_schema::{Affinity, quote};
 use meshrow_store::{MAX_ROW_BYTES, max_value_bytes};
 use meshrow_values::{Type, is_inexact_key, is_long_number, normalise, storable_json};
@@ -40,7 +41,7 @@ pub fn find(
     source: &Source,
     table: &Table,
     target: &meshrow_schema::Table,
-    trial: Option<Trial>,
+    mut trial: Option<Trial>,
 ) -> Result<Vec<Change>> {
     let forms = target.regular_columns();
     let is_required = |it: &&meshrow_schema::Column| {
@@ -89,8 +90,9 @@ pub fn find(
     let place = |name: &str| columns.iter().position(|it| it.name.eq_ignore_ascii_case(name));
     // A part of the key that the file lacks gets its default, which only a random one varies.
     let part = |column: &meshrow_schema::Column| {
-        let default = column.default.as_deref().unwrap_or_default().to_ascii_lowercase();
-        Some(place(&column.name)).filter(|at| at.is_some() || !default.contains("random"))
+        let default = tokenize(column.default.as_deref().unwrap_or_default());
+        let is_random = calls(&default).any(|it| it == "random" || it == "randomblob");
+        Some(place(&column.name)).filter(|at| at.is_some() || !is_random)
     };
     let key: Option<Vec<_>> = target.key_columns().map(part).collect();
     // Rows that the file tells apart stay apart, if the fleet has the same key and takes it as it is.
@@ -127,9 +129,9 @@ pub fn find(
         let stored = |&at: &usize| {
             converted[at].as_ref().map_or(row.get_ref_unwrap(at), |it| as_sqlite(it.as_ref()))
         };
-        if let Some(trial) = &trial {
-            let expected =
-                (0..table.expected.len()).map(|at| row.get_ref_unwrap(columns.len() + at));
+        if let Some(trial) = &mut trial {
+            let expected = (0..table.expected.len() + table.regenerated.len())
+                .map(|at| row.get_ref_unwrap(columns.len() + at));
             trial.add(&Vec::from_iter((0..columns.len()).map(|at| stored(&at)).chain(expected)))?;
         }
         let Some(key) = &key else { continue };
@@ -147,7 +149,7 @@ pub fn find(
             outcome => outcome?,
         };
     }
-    let mut changes = Vec::new();
+    let mut changes = trial.map(Trial::changes).unwrap_or_default();
     for Column { name, changed, .. } in columns {
         for (alters_meaning, (values, first)) in [false, true].into_iter().zip(changed) {
             let description =

@@ -19,7 +19,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use meshrow_client::api::words::count;
 use meshrow_client::{Client, Statement};
 use meshrow_schema::lexer::{calls, tokenize};
-use meshrow_schema::{Catalog, quote};
+use meshrow_schema::{Catalog, Column, quote};
 use meshrow_store::Rescued;
 use tokio::runtime::Builder;
 
@@ -81,7 +81,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             // In the clause that overwrites, a table of this name would hide the new row.
             let alias = if table.name.eq_ignore_ascii_case("excluded") { " AS own" } else { "" };
             let head = format!("INSERT INTO {}{alias} ({})", quote(&table.name), columns.join(", "));
-            let tail = live.table(&table.name).map(|it| overwriting(table, it));
+            // If defaults make its keys, it was empty, so a conflict is between two of the file's rows.
+            let target = live.table(&table.name).filter(|it| made_up_key(table, it).is_none());
+            let tail = target.map(|it| overwriting(table, it));
             let tail = tail.filter(|_| args.replace).unwrap_or_default();
             let mut sender = Sender::new(&client);
             let copy = source.for_each_batch(table, async |batch| {
@@ -105,6 +107,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         objects::create_indexes(&client, &indexes).await?;
         if !source.left_out.is_empty() {
             remark(format!("Left out as replication's bookkeeping: {}", source.left_out.join(", ")));
+        }
+        for table in &source.tables {
+            for (name, _) in &table.generated {
+                remark(format!("Left out the values of the generated column {}.{name}", table.name));
+            }
         }
         say(format!(
             "Imported {} into {}",
@@ -220,8 +227,8 @@ fn check_values(source: &Source, live: &Catalog, convert: bool) -> anyhow::Resul
     ensure!(
         convert || altered.is_empty(),
         "the columns' types would change these values:\n  {}\nTo keep them, create the table \
-         yourself with that column declared TEXT, or TIMESTAMPTZ for times with a zone. To accept \
-         the changes, pass --convert",
+         yourself with that column declared TEXT, or TIMESTAMPTZ for times with a zone, and not \
+         generated. To accept the changes, pass --convert",
         altered.join("\n  ")
     );
     Ok(all.into_iter().map(|change| change.description).collect())
@@ -240,6 +247,13 @@ fn overwriting(table: &Table, target: &meshrow_schema::Table) -> String {
     }
 }
 
+/// A column of the key that the file's rows lack, and whose default may vary.
+fn made_up_key<'t>(table: &Table, target: &'t meshrow_schema::Table) -> Option<&'t Column> {
+    let varies = |default: &str| calls(&tokenize(default)).next().is_some();
+    let mut lacking = target.key_columns().filter(|it| table.rows > 0 && !table.has(&it.name));
+    lacking.find(|it| it.default.as_deref().is_some_and(varies))
+}
+
 /// A table may have rows only with `replace`, and only if the file's rows can be found among them.
 async fn check_empty(
     client: &Client,
@@ -249,9 +263,7 @@ async fn check_empty(
 ) -> anyhow::Result<()> {
     for table in &source.tables {
         let (name, Some(target)) = (&table.name, live.table(&table.name)) else { continue };
-        let varies = |default: &str| calls(&tokenize(default)).next().is_some();
-        let mut lacking = target.key_columns().filter(|it| table.rows > 0 && !table.has(&it.name));
-        let refusal = match lacking.find(|it| it.default.as_deref().is_some_and(varies)) {
+        let refusal = match made_up_key(table, target) {
             Some(column) => format!(
                 "{name} has rows already, and the file lacks {}, which is in its key, so a row that \
                  is in both would be stored twice. To go on after a failure, delete the table's \

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use meshrow_client::Client;
+use meshrow_schema::lexer::{render, tokenize};
 use meshrow_schema::{Catalog, plan, target_of};
 
 use super::source::{Object, Source};
@@ -47,7 +48,18 @@ pub async fn create_missing(
             && target_of(&index.sql).is_some_and(|name| !live.has_name(&name))
     };
     let left = source.objects.iter().filter(|_| resumes).filter(is_late).filter(was_left);
-    Ok([late, texts(left.collect())].concat())
+    let left = texts(left.collect());
+    let is_skipped = |it: &&Object| {
+        !is_missing(it)
+            && !it.sql.starts_with("CREATE TABLE")
+            && !left.contains(&it.sql)
+            && live.statements().all(|own| own != it.sql)
+    };
+    for Object { table, sql } in source.objects.iter().filter(is_skipped) {
+        let start = String::from_iter(render(&tokenize(sql)).chars().take(80));
+        remark(format!("Left out, since the fleet has its own {table}: {start}"));
+    }
+    Ok([late, left].concat())
 }
 
 /// Whether the indexes come out the same in a change of their own, for which the rules are stricter.

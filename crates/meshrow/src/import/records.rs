@@ -9,6 +9,7 @@ use meshrow_client::api::Value;
 use meshrow_pg::{Csv, CsvField};
 use meshrow_schema::{Column, Table, quote};
 use rusqlite::{Connection, ErrorCode, params_from_iter};
+use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::cells::{Cells, Style};
@@ -20,6 +21,34 @@ const HEADER_BYTES: usize = 256 << 10;
 const EXTENSIONS: [&str; 5] = ["csv", "tsv", "json", "jsonl", "ndjson"];
 
 type Object<'a> = BTreeMap<String, &'a RawValue>;
+
+/// An object that has no name twice. A plain map would keep only the last value.
+#[derive(Default)]
+struct Row<'a>(Object<'a>);
+
+impl<'a> Deserialize<'a> for Row<'a> {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'a> Visitor<'a> for Row<'a> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("a map")
+    }
+
+    fn visit_map<A: MapAccess<'a>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some((name, raw)) = map.next_entry::<String, _>()? {
+            if self.0.contains_key(&name) {
+                return Err(A::Error::custom(format!("it has column {name} twice")));
+            }
+            self.0.insert(name, raw);
+        }
+        Ok(self)
+    }
+}
 
 pub fn has_extension(path: &Path) -> bool {
     path.extension().is_some_and(|own| EXTENSIONS.iter().any(|it| own.eq_ignore_ascii_case(it)))
@@ -157,7 +186,7 @@ fn is_export(text: &str, items: &[&RawValue]) -> bool {
 }
 
 /// A column that only some of the objects have gets its default in the others.
-fn stage_objects<'a, I: Iterator<Item = serde_json::Result<Object<'a>>>>(
+fn stage_objects<'a, I: Iterator<Item = serde_json::Result<Row<'a>>>>(
     conn: &Connection,
     filling: Filling,
     style: Style,
@@ -166,7 +195,10 @@ fn stage_objects<'a, I: Iterator<Item = serde_json::Result<Object<'a>>>>(
     let Filling { table, replaces, .. } = filling;
     let each = |take: &mut dyn FnMut(Object) -> Result<()>| {
         (1_u64..).zip(objects()).try_for_each(|(number, object)| {
-            object.map_err(Into::into).and_then(&mut *take).with_context(|| format!("row {number}"))
+            object
+                .map_err(Into::into)
+                .and_then(|row| take(row.0))
+                .with_context(|| format!("row {number}"))
         })
     };
     let mut known = BTreeMap::new();

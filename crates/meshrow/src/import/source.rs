@@ -5,6 +5,7 @@ use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
 use meshrow_client::api::Value;
+use meshrow_schema::lexer::{Kind, tokenize};
 use meshrow_schema::{Catalog, TableText, quote};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
@@ -68,10 +69,12 @@ pub struct Table {
     pub columns: Vec<String>,
     /// Their declared types.
     pub types: Vec<String>,
-    /// The names and declared types of the others.
-    generated: Vec<(String, String)>,
+    /// The names and declared types of the generated ones that no other list has.
+    pub generated: Vec<(String, String)>,
     /// The columns that only the fleet generates. They are not sent, so it must give the same values.
     pub expected: Vec<String>,
+    /// Those that both generate. The fleet may have another expression, other inputs or another SQLite.
+    pub regenerated: Vec<String>,
     pub strict: bool,
     pub key: Vec<String>,
     pub rows: u64,
@@ -110,6 +113,8 @@ impl Source {
             // A node may not have built an index yet.
             let sql = meshrow_schema::computed::resumed(&sql).unwrap_or(sql);
             let sql = meshrow_schema::without_guards(&sql);
+            // A view's results may be named by their text.
+            let sql = if kind == "view" { sql } else { with_plain_numbers(&sql) };
             if kind == "table" {
                 tables.push(Table::describe(&conn, &table, &sql, state)?);
             }
@@ -126,22 +131,30 @@ impl Source {
         Ok(Self { conn, notation: None, objects, tables, left_out })
     }
 
-    /// Also reads the generated columns that are ordinary ones in the fleet, and the other way round.
+    /// Sorts the columns by whether the fleet stores or generates their values.
     pub fn fit_to(&mut self, live: &Catalog) {
         for table in &mut self.tables {
-            let Some(target) = live.table(&table.name) else { continue };
-            let is_stored =
-                |name: &str| target.column(name).is_some_and(|it| it.generated.is_none());
+            let target = live.table(&table.name);
+            let generates = |name: &str| Some(target?.column(name)?.generated.is_some());
+            let is_stored = |name: &str| generates(name) == Some(false);
             for (name, declared) in table.generated.extract_if(.., |(name, _)| is_stored(name)) {
                 table.columns.push(name);
                 table.types.push(declared);
             }
-            let is_generated =
-                |name: &String| target.column(name).is_some_and(|it| it.generated.is_some());
+            let is_generated = |name: &String| generates(name) == Some(true);
             while let Some(at) = table.columns.iter().position(is_generated) {
                 table.types.remove(at);
                 table.expected.push(table.columns.remove(at));
             }
+            // A virtual column that cannot be computed has no values to keep.
+            let has_values = |name: &str| {
+                let sql = format!("SELECT count({}) FROM {}", quote(name), table.from);
+                unless_damaged(self.conn.query_row(&sql, [], |_| Ok(()))).is_ok()
+            };
+            let both = table.generated.extract_if(.., |(name, _)| {
+                (target.is_none() || is_generated(name)) && has_values(name)
+            });
+            table.regenerated = both.map(|it| it.0).collect();
         }
     }
 
@@ -151,9 +164,9 @@ impl Source {
     }
 
     /// Reads a table in key order, which is how a node takes rows fastest. The
-    /// [expected](Table::expected) columns come last.
+    /// [expected](Table::expected) columns come next, and the [regenerated](Table::regenerated) last.
     pub fn select(&self, table: &Table) -> Result<rusqlite::Statement<'_>> {
-        let columns = list(&[&table.columns[..], &table.expected].concat());
+        let columns = list(&[&table.columns[..], &table.expected, &table.regenerated].concat());
         let order = if table.key.is_empty() { "NULL".into() } else { list(&table.key) };
         let sql = format!("SELECT {columns} FROM {} ORDER BY {order}", table.from);
         Ok(self.conn.prepare(&sql)?)
@@ -187,6 +200,15 @@ impl Source {
         }
         Ok(damage)
     }
+}
+
+/// The fleet takes no `10_000` in a schema, since an older SQLite cannot parse it.
+fn with_plain_numbers(sql: &str) -> String {
+    let mut plain = sql.to_owned();
+    for number in tokenize(sql).iter().rev().filter(|it| it.kind == Kind::Number) {
+        plain.replace_range(number.offset..number.end(), &number.text.replace('_', ""));
+    }
+    plain
 }
 
 pub fn list(names: &[String]) -> String {
@@ -275,6 +297,7 @@ impl Table {
         let mut table = Self {
             generated: generated("name")?.into_iter().zip(generated("type")?).collect(),
             expected: Vec::new(),
+            regenerated: Vec::new(),
             name: name.to_owned(),
             columns: list("name", "NOT hidden ORDER BY cid")?,
             types: list("type", "NOT hidden ORDER BY cid")?,

@@ -1,13 +1,14 @@
 //! Tries a file's rows on a private copy of the fleet's table, so that no constraint stops an import halfway.
 
 use anyhow::{Result, bail};
+use meshrow_client::api::words::count;
 use meshrow_schema::lexer::{Token, tokenize, tokens};
 use meshrow_schema::{Catalog, quote};
 use meshrow_values::from_sqlite;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, params_from_iter};
 
-use super::changes::show;
+use super::changes::{Change, show};
 use super::source::{Table, list};
 
 pub struct Trial<'t> {
@@ -15,6 +16,15 @@ pub struct Trial<'t> {
     conn: Connection,
     insert: String,
     clear: String,
+    regenerated: Vec<Regenerated>,
+}
+
+/// What becomes of a [regenerated](Table::regenerated) column.
+struct Regenerated {
+    /// Gives its value, unless that is the parameter.
+    select: String,
+    changed: u64,
+    first: String,
 }
 
 impl<'t> Trial<'t> {
@@ -41,18 +51,25 @@ impl<'t> Trial<'t> {
         }
         let (conn, name) = (Connection::open("")?, quote(&target.name));
         ["BEGIN", &target.sql].iter().chain(&indexes).try_for_each(|it| conn.execute_batch(it))?;
+        conn.set_prepared_statement_cache_capacity(table.regenerated.len() + 2);
         let marks = vec!["?"; table.columns.len()].join(", ");
         let mut insert = format!("INSERT INTO {name} ({}) VALUES ({marks})", list(&table.columns));
         if !table.expected.is_empty() {
             insert += &format!(" RETURNING {}", list(&table.expected));
         }
         let clear = format!("DELETE FROM {name}");
-        Ok(Some(Self { table, conn, insert, clear }))
+        let regenerated = table.regenerated.iter().map(|it| quote(it)).map(|it| Regenerated {
+            select: format!("SELECT {it} FROM {name} WHERE +{it} IS NOT ? COLLATE BINARY"),
+            changed: 0,
+            first: String::new(),
+        });
+        Ok(Some(Self { table, conn, insert, clear, regenerated: regenerated.collect() }))
     }
 
-    /// `row` has the values to store, and then those that the table is [expected](Table::expected) to generate.
-    pub fn add(&self, row: &[ValueRef]) -> Result<()> {
-        let (values, expected) = row.split_at(self.table.columns.len());
+    /// `row` has the values to store, and then the file's for the columns that the fleet generates.
+    pub fn add(&mut self, row: &[ValueRef]) -> Result<()> {
+        let (values, rest) = row.split_at(self.table.columns.len());
+        let (expected, regenerated) = rest.split_at(self.table.expected.len());
         let mut insert = self.conn.prepare_cached(&self.insert)?;
         let generate = |row: &rusqlite::Row| {
             Ok(Vec::from_iter((0..expected.len()).map(|at| from_sqlite(row.get_ref_unwrap(at)))))
@@ -75,7 +92,32 @@ impl<'t> Trial<'t> {
                 );
             }
         }
+        for (column, given) in self.regenerated.iter_mut().zip(regenerated) {
+            let mut select = self.conn.prepare_cached(&column.select)?;
+            if let Some(row) = select.query([given])?.next()? {
+                if column.changed == 0 {
+                    let shown = [*given, row.get_ref_unwrap(0)].map(|it| show(&from_sqlite(it)));
+                    column.first = shown.join(" to ");
+                }
+                column.changed += 1;
+            }
+        }
         self.conn.prepare_cached(&self.clear)?.execute([])?;
         Ok(())
+    }
+
+    /// The file's generated values that came out otherwise.
+    pub fn changes(self) -> Vec<Change> {
+        let all = self.table.regenerated.iter().zip(self.regenerated);
+        let describe = |(name, column): (_, Regenerated)| Change {
+            alters_meaning: true,
+            description: format!(
+                "{}.{name}, which the fleet generates anew: {}, such as {}",
+                self.table.name,
+                count(column.changed, "value"),
+                column.first
+            ),
+        };
+        all.filter(|it| it.1.changed > 0).map(describe).collect()
     }
 }

@@ -437,3 +437,23 @@ fn a_condition_on_a_private_collation_is_no_damage() {
     shop.run(&["import", "own.db"]).unwrap();
     assert_eq!(shop.values(), ["'abc'", "'ABC'"]);
 }
+
+#[test]
+fn a_default_in_the_key_merges_no_rows_in_silence() {
+    let shop = Shop::open();
+    fs::write(shop.dir.path().join("t.csv"), "id,v\n1,one\n1,two\n1,three\n").unwrap();
+    for (default, words) in [("'random'", "the one key"), ("(random() > 0)", "stopped in t")] {
+        shop.create(&format!("id INT, part DEFAULT {default}, v, PRIMARY KEY (id, part)"));
+        let refusal = shop.run(&["import", "t.csv", "--replace"]).unwrap_err();
+        assert!(refusal.contains(words) && shop.values().is_empty(), "{refusal}");
+    }
+}
+
+#[test]
+fn an_object_with_one_name_twice_is_refused() {
+    let (shop, row) = (Shop::open(), r#"{"id": 1, "v": 1, "\u0076": 2}"#);
+    for text in [row, &format!("[{row}]")] {
+        let refusal = shop.import_into("INT", "t.json", text).unwrap_err();
+        assert!(refusal.contains("column v twice"), "{refusal}");
+    }
+}

@@ -487,3 +487,82 @@ fn assert_starts_no_node(dir: &Path) {
     let log = String::from_utf8(log.unwrap().stderr).unwrap();
     assert!(log.contains("half restored"), "{log}");
 }
+
+#[test]
+fn import_changes_a_generated_value_only_with_convert() {
+    let (fleet, temp) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+    let node = fleet.n(0);
+    node.migrate("CREATE TABLE c (k PRIMARY KEY, at TIMESTAMP, g AS (k - 1) STORED)").ok();
+    for (name, how) in
+        [("a", "(at > '2020-01-02') STORED"), ("b", "(at > '2020-01-02')"), ("c", "(k) STORED")]
+    {
+        let file = format!(
+            "CREATE TABLE {name} (k PRIMARY KEY, at TIMESTAMP, g AS {how});
+             INSERT INTO {name} VALUES (1, '2020-01-02 00:00:00')"
+        );
+        Connection::open(temp.path().join(name)).unwrap().execute_batch(&file).unwrap();
+        let import = format!("import {name} --url {}", node.url);
+        let refusal = meshrow(temp.path(), &import).unwrap_err();
+        assert!(refusal.contains("1 to 0") && refusal.contains("nothing was"), "{refusal}");
+        assert!(meshrow(temp.path(), &format!("{import} --convert")).unwrap().contains("1 to 0"));
+        assert_eq!(node.rows(&format!("SELECT g FROM {name}")), json!([[0]]));
+    }
+}
+
+#[test]
+fn import_names_what_it_leaves_out() {
+    let fleet = TestFleet::up(1, 1);
+    fleet.n(0).migrate("CREATE TABLE t (k PRIMARY KEY, v); CREATE VIEW own AS SELECT 1 AS n").ok();
+    let script = "CREATE TABLE t (k PRIMARY KEY, v, g AS (k) STORED); CREATE INDEX by_v ON t (v);
+        CREATE VIEW items AS SELECT k FROM t; CREATE VIEW own AS SELECT 2 AS n";
+    let remarks = import_script(&fleet, script).unwrap();
+    for words in ["VIEW items", "VIEW own", "INDEX by_v", "column t.g"] {
+        assert!(remarks.contains(words), "{words}: {remarks}");
+    }
+}
+
+#[test]
+fn import_takes_a_table_whose_numbers_have_separators() {
+    let fleet = TestFleet::up(1, 1);
+    import_script(&fleet, "CREATE TABLE t (k PRIMARY KEY DEFAULT '1_0', n DEFAULT 10_000)")
+        .unwrap();
+    fleet.n(0).write("INSERT INTO t DEFAULT VALUES").ok();
+    assert_eq!(fleet.n(0).rows("SELECT * FROM t"), json!([["1_0", 10_000]]));
+}
+
+#[test]
+#[should_panic = "the dump is refused"]
+fn known_issue_that_a_dump_with_a_type_of_the_first_release_is_refused() {
+    let dump = "-- A dump by Meshrow.
+        BEGIN; CREATE TABLE t (k INT PRIMARY KEY, price DECIMAL(10,2)) WITHOUT ROWID;
+        INSERT INTO t VALUES (1, 1.5); COMMIT;";
+    import_script(&TestFleet::up(1, 1), dump).expect("the dump is refused");
+}
+
+#[test]
+fn restore_takes_a_node_that_was_killed_just_after_it_set_its_files_aside() {
+    let temp = tempfile::tempdir().unwrap();
+    let (dir, folder) = (temp.path().join("node"), temp.path().join("node/set-aside/0001"));
+    meshrow(temp.path(), "init --dir node").unwrap();
+    let node = Process::start(&dir, &[]);
+    node.http.await_health();
+    node.http.migrate("CREATE TABLE t (k PRIMARY KEY)").ok();
+    meshrow(temp.path(), &format!("backup saved.db --url {}", node.http.url)).unwrap();
+    node.http.write("INSERT INTO t VALUES ('later')").ok();
+    drop(node);
+    let _ = fs::remove_dir_all(dir.join("log.spare"));
+    fs::create_dir_all(&folder).unwrap();
+    for name in Vec::from_iter(dir.read_dir().unwrap().map(|it| it.unwrap().file_name())) {
+        if name == "log" || name.to_string_lossy().starts_with("data.db") {
+            fs::rename(dir.join(&name), folder.join(&name)).unwrap();
+        }
+    }
+    fs::hard_link(dir.join("identity"), folder.join("identity")).unwrap();
+    fs::write(folder.join("data.db"), [b'U'; 8192]).unwrap();
+    drop(meshrow_store::Database::open(&dir.join("data.db")).unwrap());
+
+    meshrow(temp.path(), "restore saved.db --dir node --new-fleet").unwrap();
+    let node = Process::start(&dir, &[]);
+    node.http.await_health();
+    assert_eq!(node.http.rows("SELECT k FROM t"), json!([["later"]]));
+}

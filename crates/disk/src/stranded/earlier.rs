@@ -15,8 +15,7 @@ use crate::{Directory, Error};
 pub fn disown(dir: &Directory) -> Result<(), Error> {
     let path = dir.path().join(FILE);
     if path.exists() && is_sound(&path)? {
-        let disown = "PRAGMA synchronous = EXTRA;
-                      INSERT OR IGNORE INTO basis_of SELECT time, origin, 0 FROM effects";
+        let disown = "INSERT OR IGNORE INTO basis_of SELECT time, origin, 0 FROM effects";
         open(&path)?.execute_batch(disown).map_err(plain)?;
     }
     Ok(())

@@ -107,7 +107,6 @@ fn settle(
     conn: &mut rusqlite::Connection,
     stamps: impl Iterator<Item = HlcTimestamp>,
 ) -> rusqlite::Result<()> {
-    conn.execute_batch("PRAGMA synchronous = EXTRA")?;
     let txn = conn.transaction()?;
     let listed = super::stamps(&txn, -1)?;
     let origins = HashSet::<_>::from_iter(listed.iter().map(|it| it.origin));

@@ -90,6 +90,8 @@ fn open(path: &Path) -> Result<Connection, Error> {
         return Err(damaged());
     }
     let mut conn = Connection::open(path).map_err(plain)?;
+    // A commit removes the journal. Unless that is synced too, a power cut rolls the commit back.
+    conn.execute_batch("PRAGMA synchronous = EXTRA").map_err(plain)?;
     conn.execute_batch(SCHEMA).map_err(plain)?;
     if !conn.column_exists(None, "effects", "crc").map_err(plain)? {
         conn.execute_batch("ALTER TABLE effects ADD COLUMN crc INTEGER").map_err(plain)?;
@@ -169,7 +171,6 @@ fn keep(
         give_up_until(dir, now.as_micros() as Micros)?;
     }
     let mut conn = open(&path)?;
-    conn.execute_batch("PRAGMA synchronous = EXTRA").map_err(plain)?;
     let txn = conn.transaction().map_err(plain)?;
     let earlier = "SELECT time, origin FROM effects UNION SELECT time, origin FROM settled";
     let earlier = txn.prepare(earlier).and_then(|mut it| it.query_map([], stamp_of)?.collect());
@@ -442,5 +443,21 @@ impl<'a> Stranded<'a> {
         };
         let stamps = stamps(&self.conn, LISTED);
         stamps.and_then(|stamps| stamps.into_iter().map(describe).collect()).map_err(plain)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_connection_syncs_the_removal_of_its_journal() {
+        const EXTRA: i64 = 3;
+        let temp = tempfile::tempdir().unwrap();
+        for file in ["new", "existing"] {
+            let conn = open(&temp.path().join(FILE)).unwrap();
+            let level = conn.pragma_query_value(None, "synchronous", |row| row.get(0));
+            assert_eq!(level, Ok(EXTRA), "{file}");
+        }
     }
 }

@@ -23,7 +23,11 @@ A node that has lost both `data.db` and `replies.db` takes its keys from there t
 
 **Still open for an empty disk.** In 36625aef a node that started empty refused too, and we undid that part. Once six nodes had each used more than their share, every disk that was replaced under its host's name refused all keyed writes for good. The only remedy was a new name, under which even its latest keys run again. So that was worse than the bug, which needs a retry after more than 1,000,000 later keyed writes.
 
-**Still open for an old copy** of the node's own directory. It refuses only if it lacks the oldest listed key of its name. But its own list is merged with the donor's, so it can know the oldest and lack later ones. A new test of the refusal found this, and is now `known_issue_an_old_copy_runs_a_dropped_key_again_if_its_own_list_has_an_older_one`. A fix would judge the donor's list alone, and has not been tried.
+**An old copy** of the node's own directory refused only if it lacked the oldest listed key of its name. But its own list is merged with the donor's, so it could know the oldest and lack later ones. A test of the refusal found this.
+Judging the donor's list alone would not do, since a donor that once took a snapshot can have the same hole. But a dropped key is followed by others of its name in the second store. So the node now also refuses if an unknown key there follows a known one, among its latest 200,000.
+A copy with no replies also passed for an empty disk, and now counts as the node's own. The tests whose names begin with `a_nodes_own_old_copy_refuses` show both.
+
+**Cost.** Once a name has lost keys, a copy that lacks any in the second store refuses, even if it has all that were dropped.
 
 **What remains.** Version 0.4.0 kept no trace of keys that left the list. Those run again on a new member, as they did before the upgrade.
 

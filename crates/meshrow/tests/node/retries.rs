@@ -217,6 +217,27 @@ fn a_directory_that_returns_knows_the_keys_that_its_node_used_on_an_empty_one() 
 }
 
 #[test]
+#[should_panic(expected = "it ran again")]
+fn known_issue_an_empty_directory_runs_a_key_again_that_only_the_absent_one_has() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, home, old) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("old"));
+    let insert = "INSERT INTO items VALUES (random(), 0)";
+    fleet.converge();
+    fleet.kill("n0,n1").unwrap();
+    let first = node.write_keyed("own", "", insert).token();
+    fleet.kill("n2").and_then(|_| fleet.start("n0,n1")).unwrap();
+    fs::rename(&home, &old).unwrap();
+    fleet.start("n2").unwrap();
+    let second = node.write_keyed("own", "strict=true&timeout=90", insert).token();
+    fleet.n(0).rows_after(&second, "SELECT 1");
+    fleet.stop("n2").unwrap();
+    fs::remove_dir_all(&home).and_then(|()| fs::rename(&old, &home)).unwrap();
+    fleet.start("n2").unwrap();
+    let count = fleet.n(0).rows_after(&first, "SELECT count(*) FROM items");
+    assert_eq!(count, json!([[1]]), "it ran again");
+}
+
+#[test]
 fn a_node_that_joins_a_new_fleet_inherits_no_key_of_the_old_one() {
     let fleet = TestFleet::up(2, 1);
     let token = fleet.n(1).write_keyed("own", "", INSERT).token();
@@ -328,9 +349,13 @@ fn a_nodes_own_old_copy_refuses_a_dropped_key_if_it_lacks_the_oldest_that_is_lis
 }
 
 #[test]
-#[should_panic(expected = "it ran again")]
-fn known_issue_an_old_copy_runs_a_dropped_key_again_if_its_own_list_has_an_older_one() {
+fn a_nodes_own_old_copy_refuses_a_dropped_key_though_its_own_list_has_an_older_one() {
     assert_old_copy_refuses_a_dropped_key(&[]);
+}
+
+#[test]
+fn a_nodes_own_old_copy_refuses_a_dropped_key_though_it_has_no_replies() {
+    assert_old_copy_refuses_a_dropped_key(&["DELETE FROM _meshrow_replies"]);
 }
 
 #[test]

@@ -445,10 +445,9 @@ pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
         let list = used::UsedKeys::of(db.connection())?;
         let owners = list.with_former(vec![owner]);
         // A disk with no keys of its own is a new node's, or every replaced disk would refuse all keys.
-        // So is a copy of a peer's.
-        let copy_of = take_copy_of(db)?;
-        let is_a_peers = copy_of.is_some_and(|it| !owners.contains(&it));
-        let lacks_some = has_own && !is_a_peers && list.leaves_unjudged(&owners, db)?;
+        // But a copy says whose it is.
+        let is_own = take_copy_of(db)?.map_or(has_own, |it| owners.contains(&it));
+        let lacks_some = is_own && list.leaves_unjudged(&owners, db)?;
         list.hand_to(&owners, key_of, db)?;
         return if lacks_some { refuse_unknown_keys(db) } else { Ok(()) };
     }

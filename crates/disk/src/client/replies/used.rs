@@ -299,17 +299,25 @@ impl UsedKeys {
         owners
     }
 
-    /// Whether the fleet has dropped some of these owners' latest keys, and the node's own file does not
-    /// reach back to them. Ask before the node takes the rest.
+    /// Whether the fleet may have dropped some of these owners' latest keys that the node's own file
+    /// lacks. Ask before the node takes the rest.
+    ///
+    /// A snapshot joins two lists, so keys can be missing in the middle too. But a dropped key is always
+    /// followed by some among the older keys, and a disk from before the one lacks those as well.
     pub(super) fn leaves_unjudged(&self, owners: &[Owner], db: &Database) -> Result<bool, Error> {
         if !owners.iter().any(|it| self.older.cut_short.contains(it)) {
             return Ok(false);
         }
-        let (tags, mut known) = (self.tags_of(owners), super::known_tags(db, &super::REPLIES)?);
+        let mut known = super::known_tags(db, &super::REPLIES)?;
         known.extend(super::known_tags(db, &super::NAMESAKES)?);
-        let oldest = tags.iter().find(|tag| *tag & RENAMED != RENAMED);
-        Ok(tags.len() < super::REPLIES_KEPT as usize
-            && !oldest.is_some_and(|it| known.contains(it)))
+        let older = HashSet::<_>::from_iter(self.older.tags_of(owners));
+        let mut tags = self.tags_of(owners);
+        tags.retain(|tag| tag & RENAMED != RENAMED);
+        let is_known = |at: usize| known.contains(&tags[at]);
+        let may_follow_dropped =
+            |at| !is_known(at) && (at == 0 || is_known(at - 1) && older.contains(&tags[at]));
+        let first = (tags.len() + 1).saturating_sub(super::REPLIES_KEPT as usize);
+        Ok(tags.is_empty() || (first..tags.len()).any(may_follow_dropped))
     }
 
     /// Oldest first.
@@ -426,6 +434,34 @@ mod tests {
         for file in [&db, &by_changes, &by_pages] {
             let all = Vec::from_iter((0..2_500_000).step_by(10_000));
             assert_eq!(sent_by(file, true).tags_of(&[0]), all);
+        }
+    }
+
+    #[test]
+    fn keys_may_be_missing_wherever_older_ones_that_the_node_lacks_begin() {
+        use crate::client::replies;
+        let entry = |tag: u64| *(u128::from(tag) << 32).to_le_bytes().first_chunk::<12>().unwrap();
+        // The older keys are 0..100, and the list has the rest.
+        for (known, end, is_unjudged) in [
+            (0..200, 200, false),
+            (0..100, 200, false),
+            (0..50, 200, true),
+            (50..200, 200, true),
+            (0..50, 200_049, true),
+            (0..50, 200_050, false),
+            (50..200, 200_000, false),
+        ] {
+            let mut older = OlderKeys::of((0..100).map(|tag| (0, tag, 1)));
+            older.cut_short.insert(0);
+            let entries = (100..end).map(entry).collect();
+            let (list, (_temp, mut db)) =
+                (UsedKeys { entries, older, ..UsedKeys::default() }, file());
+            db.begin().unwrap();
+            for key in known.clone().map(Key::of_regained) {
+                replies::save(&mut db, &postcard::to_stdvec(&key).unwrap()).unwrap();
+            }
+            db.commit().unwrap();
+            assert_eq!(list.leaves_unjudged(&[0], &db).unwrap(), is_unjudged, "{known:?} of {end}");
         }
     }
 

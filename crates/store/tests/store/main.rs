@@ -25,6 +25,8 @@ mod queried;
 mod queues;
 mod quick_start;
 mod readers;
+#[cfg(target_os = "linux")]
+mod room;
 mod sandbox;
 mod seal;
 mod seals;

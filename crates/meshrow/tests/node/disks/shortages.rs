@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use meshrow_fleet::LinkSettings;
 use rustix::process::{Signal, kill_process};
@@ -183,30 +182,22 @@ fn a_large_transaction_that_partners_still_ask_for_does_not_fill_the_disk() {
 
 #[test]
 #[ignore = "mounts a small disk"]
-fn a_write_with_no_room_to_keep_its_old_pages_is_refused_and_the_next_is_taken() {
+fn wide_updates_with_no_room_are_refused_on_the_writer_or_off_it_and_the_next_write_is_taken() {
     let disk = SmallDisk::of(400);
     let mut node = disk.start(&[]);
     node.http.migrate(&ITEMS.replace("value", "value, pad")).ok();
-    (0..6).for_each(|lot| drop(add_rows(&node, lot)));
+    // Two copies of these pages do not fit, even if the node gives up its whole log meanwhile.
+    (0..10).for_each(|lot| drop(add_rows(&node, lot)));
     node.terminate();
     let node = disk.start(&[]);
-    // One row of each page, so that it is quick enough to stay on the writer. The node gives up
-    // its log meanwhile, so the update may fit. The insert never does.
-    let failing = json!([
-        "UPDATE items SET value = 1 WHERE id % 4 = 0",
-        "INSERT INTO items VALUES (1, 0, 0)"
-    ]);
-    let (mut refusals, began) = (0, Instant::now());
-    eventually("it has often lacked the room", || {
+    // It stays on the writer only if the machine is quick. The store's `room` tests always stage that.
+    let wide = "UPDATE items SET value = 1 WHERE id % 4 = 0";
+    // This much SQL is never tried on the writer.
+    let long = format!("{wide} /*{}*/", " ".repeat(1 << 20));
+    for update in [wide, &long].repeat(5) {
         disk.leave(30);
-        let reply = node.http.post("/v1/transactions", failing.clone());
-        if !reply.body.contains("UNIQUE") {
-            reply.refused(413, "too_large", "disk");
-            refusals += 1;
-        }
-        // On a busy machine each try may leave the writer, and then it needs no room.
-        refusals == 5 || began.elapsed() > Duration::from_secs(60)
-    });
+        node.http.write(update).refused(413, "too_large", "disk");
+    }
     node.http.write("INSERT INTO items VALUES (-1, 7, 0)").ok();
     assert_eq!(node.http.rows("SELECT sum(value) FROM items"), json!([[7]]));
     assert_storage_never_failed(node);

@@ -8,4 +8,4 @@
 
 **Fix.** Force drops that attempt once those answers are too old, and surveys again.
 
-**Test.** `force_ends_though_the_lost_voters_answered_just_before_it_began`. The upgrade tests that use force on a node of 0.4.0 repeat the command once after that error.
+**Test.** `force_ends_though_the_lost_voters_answered_just_before_it_began`, and `force_ends_on_a_node_that_was_cut_off_during_a_vote` in the simulator. The upgrade tests that use force on a node of 0.4.0 repeat the command once after that error.

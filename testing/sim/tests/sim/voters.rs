@@ -217,6 +217,31 @@ fn force_is_not_outbid_by_survivors_that_keep_trying() {
     }
 }
 
+/// Force first finishes the node's own value. By then the others' answers are still recent.
+#[test]
+fn force_ends_on_a_node_that_was_cut_off_during_a_vote() {
+    for delay in [0, 200 * MILLI, 600 * MILLI, 2 * SECOND] {
+        play(3, |world| {
+            world.run(10 * SECOND)?;
+            world.change_schema(0);
+            world.just_until(|world| {
+                let accepted = world.disk(0).vote.as_ref().and_then(|vote| vote.accepted());
+                accepted.is_some_and(|decree| decree.schema_change().is_some())
+            })?;
+            world.isolate(&[0]);
+            for host in [1, 2] {
+                world.destroy(host);
+            }
+            world.run(delay)?;
+            let request = world.force(0);
+            let reply = world.reply_to(request)?;
+            assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
+            assert_eq!(world.disk(0).fleet_state.voters(), [world.disk(0).member]);
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_sole_voter_that_waits_for_voters_goes_on_once_its_newcomer_says_that_it_never_started() {
     let settings = Settings { waits_for_voters: true, ..Settings::default() };

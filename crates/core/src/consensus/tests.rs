@@ -533,6 +533,25 @@ fn a_decree_passes_though_each_vote_takes_seconds_to_save() {
     }
 }
 
+/// The outcome of force on the last voter of three.
+fn force_with_saves_of(save_time: Micros) -> Result<u64, Refusal> {
+    let mut fleet = Fleet::of_format(5, 1, 3, 3);
+    [1, 2].into_iter().for_each(|node| fleet.stop(node));
+    fleet.run(10 * SECOND);
+    fleet.save_time = save_time;
+    let request = fleet.ask(0, Decree::Voters(vec![id(0)]), true);
+    fleet.outcome(request)
+}
+
+/// A forced attempt gives each phase 3 s, even while its own vote is being saved.
+#[test]
+#[should_panic(expected = "force gave up on its own disk")]
+fn known_issue_that_force_fails_on_a_node_whose_votes_take_seconds_to_save() {
+    assert_eq!(force_with_saves_of(2 * SECOND), Ok(2));
+    let outcomes = [3200 * MILLI, 7 * SECOND].map(force_with_saves_of);
+    assert_eq!(outcomes, [Ok(2), Ok(2)], "force gave up on its own disk");
+}
+
 #[test]
 fn a_request_outwaits_slow_voters_but_not_missing_ones() {
     let mut fleet = Fleet::new(1, 3, 3);

@@ -12,7 +12,7 @@ use meshrow_store::{Caller, Schema, key_bytes_under};
 use serde::{Deserialize, Serialize};
 
 use crate::tally::Tally;
-use crate::undo::follow_up_to;
+use crate::undo::{follow_up_to, is_follow_up};
 use crate::{Entry, Held, History, Spans, unreadable};
 
 /// Which transactions to list.
@@ -28,6 +28,7 @@ pub struct Filter {
     pub until: Micros,
     /// They change at least this many rows, of that table if one is given.
     pub min_rows: u64,
+    /// From format 5 on, this lists follow-ups too, each with the target that it gives.
     pub only_undos: bool,
     /// Only this many of the newest.
     pub limit: usize,
@@ -143,7 +144,7 @@ impl Rows<'_> {
 impl Entry {
     /// The transaction that it undoes. A follow-up undoes none.
     fn undoes(&self) -> Option<HlcTimestamp> {
-        self.source.undoes.filter(|it| *it != follow_up_to(*it))
+        self.source.undoes.filter(|it| !is_follow_up(*it))
     }
 
     /// What a caller may know of it. `watch` is shown each of its effects.
@@ -190,10 +191,13 @@ impl History {
         let mut listed = Listed { transactions: Vec::new(), covered, origins, last_writes };
         for entry in self.newest_first(filter.after, now) {
             listed.covered.add(entry.span());
+            // Version 0.4.0 would take a follow-up for an undo.
+            let has_follow_ups = filter.only_undos && fleet_state.has_format_5();
+            let undoes = if has_follow_ups { entry.source.undoes } else { entry.undoes() };
             let is_candidate = filter.has_time(entry.stamp.time, leads.time_of(entry.stamp.time))
                 && entry.rows.len() as u64 >= filter.min_rows
                 && filter.client.as_ref().is_none_or(|it| *it == entry.source.client)
-                && (!filter.only_undos || entry.undoes().is_some())
+                && (!filter.only_undos || undoes.is_some())
                 && fleet_state.has_record_of(entry.stamp);
             if !is_candidate {
                 continue;
@@ -203,6 +207,7 @@ impl History {
                 matches += u64::from(rows.as_ref().is_some_and(|rows| rows.contain(it)))
             };
             let found = entry.describe(schema.catalog(), caller, count)?;
+            let found = HistoryEntry { undoes: undoes.map(|it| it.to_string()), ..found };
             if rows.is_none() {
                 matches = found.tables.iter().map(TableChanges::rows).sum();
             }

@@ -65,6 +65,19 @@ pub fn follow_up_to(previous: HlcTimestamp) -> HlcTimestamp {
     HlcTimestamp { origin: OriginId(0), ..previous }
 }
 
+/// Whether a transaction that gives this as its target is a follow-up.
+pub(crate) fn is_follow_up(undoes: HlcTimestamp) -> bool {
+    undoes == follow_up_to(undoes)
+}
+
+/// Each of these undos whose target is later than `stamp`, and that target. The two cancel out.
+pub fn pairs_since(
+    stamp: HlcTimestamp,
+    undos: &[(HlcTimestamp, HlcTimestamp)],
+) -> impl Iterator<Item = [HlcTimestamp; 2]> {
+    undos.iter().filter(move |it| it.1 > stamp && !is_follow_up(it.1)).map(|&pair| pair.into())
+}
+
 /// Of these undos, each with what it undid, those that have not been undone themselves.
 pub fn standing(mut undos: Vec<(HlcTimestamp, HlcTimestamp)>) -> Vec<(HlcTimestamp, HlcTimestamp)> {
     undos.sort_by(|a, b| b.cmp(a));
@@ -79,6 +92,8 @@ struct Slot {
     effects: u32,
     /// Its first effect was an insert.
     is_new: bool,
+    /// Some effect was an insert or a delete.
+    has_events: bool,
     /// Where its first old values are.
     before: Option<u32>,
 }
@@ -103,6 +118,9 @@ pub struct Undoing {
     repeats: HashMap<RowId, Vec<u32>>,
     /// These are no rivals. At first they are itself, and the later transactions that cancel out.
     pub ignored: HashSet<HlcTimestamp>,
+    /// The later follow-ups, and the undos that they mend. Together those only repeat what others
+    /// wrote, so they are no rivals in a row that it merely updated.
+    pub put_backs: HashSet<HlcTimestamp>,
     rivals: HashMap<RowId, Rivals>,
     earliest_rival: Micros,
     only_gives_way: bool,
@@ -129,7 +147,7 @@ pub struct Undoing {
 }
 
 impl Undoing {
-    /// `undos` are the [`standing`] ones since the transaction.
+    /// `undos` are the [`standing`] ones since the transaction, with their follow-ups.
     pub fn new(
         entry: Entry,
         schema: Arc<Schema>,
@@ -154,7 +172,9 @@ impl Undoing {
         let (mut rows, mut repeats) = <(HashMap<_, Slot>, HashMap<_, Vec<_>>)>::default();
         for_each_row(catalog, &entry.rows, |row, _, effect| {
             let first = Slot { is_new: effect.op == Op::Insert, ..Slot::default() };
-            rows.entry(row).or_insert(first).effects += 1;
+            let slot = rows.entry(row).or_insert(first);
+            slot.effects += 1;
+            slot.has_events |= effect.op != Op::Update;
             Ok(())
         })?;
         let _watch = Watch::over(&before);
@@ -181,8 +201,14 @@ impl Undoing {
                 None => {}
             }
         }
-        let pairs = undos.iter().filter(|(_, target)| *target > entry.stamp);
-        let ignored = pairs.flat_map(|&pair| <[_; 2]>::from(pair)).chain([entry.stamp]).collect();
+        let ignored = pairs_since(entry.stamp, undos).flatten().chain([entry.stamp]).collect();
+        let mended = HashSet::from_iter(undos.iter().map(|it| it.1).filter(|it| is_follow_up(*it)));
+        let put_backs = undos
+            .iter()
+            .filter(|(undo, target)| is_follow_up(*target) || mended.contains(&follow_up_to(*undo)))
+            .map(|it| it.0)
+            .filter(|it| *it > entry.stamp)
+            .collect();
         let (rivals, earliest_rival) = (HashMap::default(), entry.stamp.time);
         Ok(Self {
             entry,
@@ -191,6 +217,7 @@ impl Undoing {
             rows,
             repeats,
             ignored,
+            put_backs,
             rivals,
             earliest_rival,
             only_gives_way: false,
@@ -269,10 +296,11 @@ impl Undoing {
     /// Shows it some effects of a transaction. Showing them twice does no harm.
     pub fn show(&mut self, stamp: HlcTimestamp, effects: &[u8]) -> Result<(), ApiError> {
         if self.ignored.contains(&stamp) {
-            return Ok(());
+            return self.note_spared(stamp, effects);
         }
+        let is_put_back = self.put_backs.contains(&stamp);
         for_each_row(self.schema.catalog(), effects, |row, table, effect| {
-            if !self.rows.contains_key(&row) {
+            if self.rows.get(&row).is_none_or(|it| is_put_back && !it.has_events) {
                 return Ok(());
             }
             if let Some(losers) = &mut self.losers
@@ -311,7 +339,7 @@ impl Undoing {
         let (mut open, mut whole) = (HashMap::<_, Change>::default(), Vec::new());
         let (stamp, none) = (self.entry.stamp, Rivals::default());
         let inserted = self.undone.as_ref().map(|it| self.inserted_by(it)).transpose()?;
-        let is_follow_up = self.entry.source.undoes.is_some_and(|it| it == follow_up_to(it));
+        let is_follow_up = self.entry.source.undoes.is_some_and(is_follow_up);
         let edited = self.edited_again();
         let mut judge = |changes: &mut Vec<(RowId, Change)>| {
             readers.with(|conn| {
@@ -331,8 +359,9 @@ impl Undoing {
                             (Some(by), false) => change.overruled(by),
                             (None, true) => {
                                 // A follow-up deletes only for a rival, whose delete beats updates.
-                                // An update from before the row was born was made to an earlier row.
-                                let born = self.births.get(&row).copied();
+                                // An undo deletes only what its target inserted, and an update from
+                                // before that was made to an earlier row.
+                                let born = self.entry.source.undoes;
                                 let revives = |update| !is_follow_up && Some(update) > born;
                                 let edit = edited.get(&row).filter(|_| now.is_some());
                                 let mut verdict = change.give_way(
@@ -356,8 +385,9 @@ impl Undoing {
                                 )
                             }
                         };
-                    if self.losers.is_some() {
+                    if let Some(losers) = &self.losers {
                         verdict = verdict.for_losers(&outcome);
+                        verdict.left.take_if(|_| losers.spared.contains(&row));
                     }
                     if matches!(verdict.write, Some((Op::Insert, _)))
                         && outcome.by(Op::Insert).is_none()

@@ -5,6 +5,7 @@ mod feed;
 mod listing;
 mod losers;
 mod repeats;
+mod several;
 mod undo;
 
 use std::process::Command;

@@ -30,6 +30,16 @@ struct Link {
     undoes: HlcTimestamp,
 }
 
+/// The transactions that an undo does not count as edits.
+pub(super) struct Others {
+    /// Those that it ignores, which include its target.
+    pub cancelled: Vec<HlcTimestamp>,
+    /// Those of [`Undoing::put_backs`] that came before it.
+    pub put_backs: Vec<HlcTimestamp>,
+    /// For a repeat, the pairs that had cancelled out before the undo, which may not have known that.
+    pub mistaken: Vec<HlcTimestamp>,
+}
+
 fn stopped_answering(lost: &Unasked) -> ApiError {
     ApiError::new(Code::NotReady, format!("{} has stopped answering ({})", lost.node, lost.reason))
 }
@@ -39,11 +49,11 @@ fn lost() -> ApiError {
 }
 
 impl Node {
-    /// Finishes the undo of `target`. It ignored the `cancelled` transactions, which include that one.
+    /// Finishes the undo of `target`.
     pub(super) async fn finish(
         &self,
         undo: &mut Undo,
-        (target, cancelled): (&Entry, &[HlcTimestamp]),
+        (target, others): (&Entry, &Others),
         survey: Survey,
         caller: &Caller,
     ) -> Result<(), ApiError> {
@@ -52,7 +62,7 @@ impl Node {
         };
         let mut links = Vec::new();
         let knew_all =
-            self.give_way(undo, (target, first, &mut links), cancelled, survey, caller).await;
+            self.give_way(undo, (target, first, &mut links), others, survey, caller).await;
         // A repeat can put back the edits of those who did not answer.
         let awaits_repeat = !matches!(knew_all, Ok(true)) || !undo.unasked.is_empty();
         if awaits_repeat {
@@ -106,7 +116,7 @@ impl Node {
         &self,
         undo: &mut Undo,
         (target, first, links): (&Entry, HlcTimestamp, &mut Vec<Link>),
-        cancelled: &[HlcTimestamp],
+        others: &Others,
         mut survey: Survey,
         caller: &Caller,
     ) -> Result<bool, ApiError> {
@@ -123,9 +133,9 @@ impl Node {
         let mut has_sought_losers = false;
         loop {
             let (undoing, held) = match links.get(checked) {
-                Some(_) => self.check_link((links, checked), cancelled, &mut survey).await?,
+                Some(_) => self.check_link((links, checked), others, &mut survey).await?,
                 None if std::mem::replace(&mut has_sought_losers, true) => return Ok(true),
-                None => match self.find_losers(undo, (target, links), cancelled, &survey).await? {
+                None => match self.find_losers(undo, (target, links), others, &survey).await? {
                     Some(found) => found,
                     None => return Ok(false),
                 },
@@ -145,8 +155,9 @@ impl Node {
             self.set_unfinished(undoes, Some(Unfinished { held, ignored: Vec::new() })).await?;
             let reply = self.write_lines(lines, undoes, caller).await?;
             let rows = words::count(rows(&plan.changes(Some(&reply.results))), "row");
-            undo.notes
-                .push(format!("a further transaction put back {rows} that others wrote meanwhile"));
+            let whose =
+                if plan.left_rows > 0 { "others wrote meanwhile" } else { "the undo had spared" };
+            undo.notes.push(format!("a further transaction put back {rows} that {whose}"));
             let token = token_of(reply);
             links.extend(stamp_in(&token).map(|stamp| Link { stamp, undoes }));
             if undo.already_undone.is_some() && token.is_some() {
@@ -159,7 +170,7 @@ impl Node {
     async fn check_link(
         &self,
         (links, checked): (&[Link], usize),
-        cancelled: &[HlcTimestamp],
+        others: &Others,
         survey: &mut Survey,
     ) -> Result<(Undoing, Held), ApiError> {
         let link = links[checked];
@@ -171,7 +182,7 @@ impl Node {
         }
         survey.history.unasked = absent;
         // The last link that wrote a cell answers for it, so only later links are rivals.
-        let mut cancelled = cancelled.to_vec();
+        let mut cancelled = [&others.cancelled[..], &others.put_backs].concat();
         cancelled.extend(links[..checked].iter().map(|it| it.stamp));
         let undoing = self.recall(link, links[checked + 1..].to_vec(), cancelled).await?;
         let (mut undoing, unknown, held) =
@@ -199,14 +210,15 @@ impl Node {
         &self,
         undo: &mut Undo,
         (target, links): (&Entry, &[Link]),
-        cancelled: &[HlcTimestamp],
+        others: &Others,
         survey: &Survey,
     ) -> Result<Option<(Undoing, Held)>, ApiError> {
         let known = self.0.disk.history().unfinished_undo(target.stamp).ok_or_else(lost)?.held;
         let (entry, links) = (target.clone(), links.iter().map(|it| it.stamp).collect());
         let undoing = self
             .search_history(|schema| Undoing::new(entry, schema.clone(), Caller::unlimited(), &[]));
-        let undoing = undoing.await?.for_losers(known, links, cancelled);
+        let undoing =
+            undoing.await?.for_losers(known, links, &others.cancelled, others.mistaken.clone());
         let (undoing, unknown, held) = self.find_rivals(undoing, target.stamp, survey).await?;
         // The undo may have spared rows for these very writes, and values alone do not show that.
         if !unknown.is_empty() {

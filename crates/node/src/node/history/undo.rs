@@ -9,12 +9,13 @@ use meshrow_api::words::some_of;
 use meshrow_api::{ApiError, Code, HistoryEntry, TableChanges, Undo, WriteReply};
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::token::Token;
-use meshrow_history::undo::{Plan, Undoing, max_undo_bytes, standing};
+use meshrow_history::undo::{Plan, Undoing, max_undo_bytes, pairs_since, standing};
 use meshrow_history::{Filter, Listed, Unfinished};
 use meshrow_store::{Caller, Line, Script};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use super::follow_ups::Others;
 use super::questions::{Failure, Holder, Question};
 use super::{CATCH_UP_TIME, Survey};
 use crate::node::acknowledge::Saved;
@@ -205,7 +206,10 @@ impl Node {
         let pair =
             |it: &HistoryEntry| Some((it.token.parse().ok()?, it.undoes.as_ref()?.parse().ok()?));
         let undos = standing(survey.history.transactions.iter().filter_map(pair).collect());
-        let already_undone = undos.iter().find(|it| it.1 == stamp).map(|it| it.0.to_string());
+        let first = undos.iter().find(|it| it.1 == stamp).map(|it| it.0);
+        let already_undone = first.map(|it| it.to_string());
+        let mistaken =
+            pairs_since(stamp, &undos).filter(|it| Some(it[0]) < first).flatten().collect();
 
         let (disk, asker, node) = (self.0.disk.clone(), caller.clone(), self.0.config.name.clone());
         let (transaction, target, mut undoing) = self
@@ -224,7 +228,12 @@ impl Node {
         if let (Some(note), Some(_)) = (&unfinished, &undo.already_undone) {
             undoing.ignored.extend(&note.ignored);
         }
-        let cancelled = Vec::from_iter(undoing.ignored.iter().copied());
+        let put_backs = undoing.put_backs.iter().copied();
+        let others = Others {
+            cancelled: undoing.ignored.iter().copied().collect(),
+            put_backs: put_backs.filter(|it| first.is_none_or(|first| *it < first)).collect(),
+            mistaken,
+        };
         if undo.already_undone.is_some() {
             match unfinished {
                 Some(mut note) if options.apply => {
@@ -232,7 +241,7 @@ impl Node {
                         note.ignored.extend(options.ignore);
                         self.set_unfinished(stamp, Some(note)).await?;
                     }
-                    self.finish(&mut undo, (&target, &cancelled), survey, &caller).await?
+                    self.finish(&mut undo, (&target, &others), survey, &caller).await?
                 }
                 Some(_) => undo.notes.push(
                     "that undo may have overwritten edits: apply it again to put them back".into(),
@@ -285,7 +294,7 @@ impl Node {
         .await
         .unwrap_or_default();
         if options.apply && planned > 0 {
-            self.finish(&mut undo, (&target, &cancelled), survey, &caller).await?;
+            self.finish(&mut undo, (&target, &others), survey, &caller).await?;
         } else if unfinished.is_some() {
             undo.notes.push(
                 "an earlier undo was cut short, and may have overwritten edits made while it ran"

@@ -121,7 +121,7 @@ impl Disk {
         run_time: Duration,
         after: Vec<Token>,
     ) -> impl Future<Output = Result<Written, ApiError>> + Send + use<> {
-        let key = idempotency_key.map(|key| Key::new(key, &statements)).transpose();
+        let key = idempotency_key.map(|key| Key::of_client(key, &statements)).transpose();
         self.submit(Request::Statements(statements), run_time, after, key)
     }
 

@@ -454,3 +454,23 @@ fn a_node_that_catches_up_by_a_snapshot_can_pass_on_the_keys_of_writes_that_it_n
     let keys = "SELECT sum(length(entries) / 12) FROM _meshrow_keys";
     assert_eq!(file.query_row(keys, [], |row| row.get(0)), Ok(2));
 }
+
+#[test]
+fn no_key_of_a_client_passes_for_a_marker_of_the_node() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, home, old) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("old"));
+    node.write_keyed("first", "strict=true&timeout=90", INSERT).ok();
+    fleet.stop("n2").unwrap();
+    run("cp", "-aT", &home, &old);
+    fleet.start("n2").unwrap();
+    node.write_keyed("meshrow-copy-of", "strict=true&timeout=90", RAISE).ok();
+    fleet.converge();
+    fleet.stop("n2").unwrap();
+    fs::remove_dir_all(&home).and_then(|()| fs::rename(&old, &home)).unwrap();
+    fleet.start("n2").unwrap();
+    node.await_health();
+    node.write_keyed("meshrow-copy-of", "", RAISE).refused(409, "conflict", "committed already");
+    for key in ["meshrow-stranded-1", "meshrow-regained-1"] {
+        node.write_keyed(key, "", RAISE).refused(400, "bad_request", "must not begin with");
+    }
+}

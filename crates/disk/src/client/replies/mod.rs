@@ -71,7 +71,8 @@ const NAMESAKES: OwnQueue = OwnQueue {
 /// The fingerprint of such a key.
 const OF_NAMESAKE: u128 = 1;
 /// Stands among those keys in a copied directory. Its note says which name the replies belong to.
-const COPY_OF: &str = "meshrow-copy-of";
+/// It is empty, as no client's key can be.
+const COPY_OF: &str = "";
 
 /// An idempotency key, with a hash of the statements that it was sent with.
 #[derive(Debug, Serialize, Deserialize)]
@@ -122,6 +123,17 @@ impl Key {
     pub fn new(text: String, statements: &Statements) -> Result<Self, ApiError> {
         check_length(&text)?;
         Ok(Self { text, fingerprint: fingerprint(statements.given())?, after: Vec::new() })
+    }
+
+    /// Refuses a key that would pass for one of those that the node makes itself.
+    pub fn of_client(text: String, statements: &Statements) -> Result<Self, ApiError> {
+        if let Some(prefix) =
+            [REPLAY_PREFIX, REGAINED_PREFIX].into_iter().find(|it| text.starts_with(it))
+        {
+            let error = format!("an Idempotency-Key must not begin with {prefix:?}");
+            return Err(ApiError::new(Code::BadRequest, error));
+        }
+        Self::new(text, statements)
     }
 
     pub fn with_after(self, after: &[Token]) -> Self {

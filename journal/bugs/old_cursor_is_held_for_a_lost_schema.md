@@ -10,6 +10,6 @@
 
 **Wrong guess.** At first only a node that knew all of the cursor's origins completed it, which left out a cursor that already covered a lost run. We thought that nothing could tell that run from one that has yet to arrive. A later seal does.
 
-**Cost.** Until that seal the feed goes on, or is held. A run whose clock was ahead may cause a needless `gap` on a node that has yet to hear of it.
+**Cost.** Until that seal the feed goes on, or is held, and [an absent member delays it](old_cursor_meets_no_gap_while_a_member_is_down.md). A run whose clock was ahead may cause a needless `gap` on a node that has yet to hear of it.
 
 **Tests.** `a_cursor_that_began_on_0_4_0_meets_that_gap_too` and `a_cursor_of_0_4_0_that_already_covers_that_run_meets_a_gap`.

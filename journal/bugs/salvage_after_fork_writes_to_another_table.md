@@ -12,6 +12,6 @@
 
 **If the catalog is lost and the log shows no fork,** the salvage still went by the fleet's schema. It now does so only for writes whose past is proven to be the fleet's. The `identity` file stands in for what has left the log: it now has digests of the node's latest decree and of the one that made its schema.
 
-**Cost.** If the catalog is lost, writes after a gap in the log fit no table unless the identity vouches for them. One that 0.4.0 wrote does not. They stay listed.
+**Cost.** If the catalog is lost, writes after a gap in the log fit no table unless the identity vouches for them. [It cannot always do that](salvage_without_fork_fits_no_table.md), even with no fork. They stay listed.
 
 **Tests.** `a_forks_salvaged_writes_do_not_go_to_the_table_that_has_their_id`, `a_fork_that_neither_file_nor_log_shows_writes_to_no_other_table` and `a_short_log_without_a_catalog_is_replayed_if_there_was_no_fork`.

@@ -229,6 +229,17 @@ mod tests {
 
     #[test]
     fn a_cursor_of_0_4_0_which_already_covers_a_lost_run_meets_a_gap_at_the_next_seal() {
+        assert_old_cursor_meets_a_gap(true);
+    }
+
+    /// No further seal comes while a member is down.
+    #[test]
+    #[should_panic(expected = "it is held")]
+    fn known_issue_that_a_cursor_of_0_4_0_which_already_covers_a_lost_run_meets_no_gap() {
+        assert_old_cursor_meets_a_gap(false);
+    }
+
+    fn assert_old_cursor_meets_a_gap(is_read_before_the_seal: bool) {
         let (mut author, mut kept) = (Author::new(OriginId(1)), FleetState::default());
         let (name, region, http) = Default::default();
         let info = MemberInfo { name, region, address: ([127, 0, 0, 1], 1).into(), http };
@@ -238,8 +249,10 @@ mod tests {
         cursor.versions.insert(OriginId(2), 2);
         cursor.schema_number += 1;
         let mut old = Cursor { begun_by: None, ..cursor.clone() };
-        old.complete(&kept, 2);
-        assert!(old.goal(&kept).is_ok(), "the run may yet arrive");
+        if is_read_before_the_seal {
+            old.complete(&kept, 2);
+            assert!(old.goal(&kept).is_ok(), "the run may yet arrive");
+        }
         for time in [5, 10, 15] {
             kept.apply(&author.control(&kept, time, Control::Report(kept.report())).unwrap());
         }
@@ -247,6 +260,7 @@ mod tests {
         let seal = Control::Decree { number: kept.decree_number() + 1, decree: Decree::Seal(seal) };
         kept.apply(&author.control(&kept, 20, seal).unwrap());
         assert_eq!(cursor.goal(&kept).err(), Some(Gap::Stranded));
+        old.complete(&kept, 25);
         assert_eq!(old.goal(&kept).err(), Some(Gap::Stranded), "it is held");
     }
 }

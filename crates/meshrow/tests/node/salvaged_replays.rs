@@ -55,6 +55,11 @@ fn a_fork_that_lost_its_catalog_replays_only_what_it_wrote_under_the_shared_sche
 
 /// Has n2 write until its log is cut and then run `sql`. It loses its tables, and returns.
 fn salvage_a_short_log(fleet: &TestFleet, sql: &str) {
+    stop_with_a_short_log(fleet, sql);
+    salvage_and_replay(fleet);
+}
+
+fn stop_with_a_short_log(fleet: &TestFleet, sql: &str) {
     let node = fleet.n(2);
     eventually("the log has a second file", || {
         node.write("UPDATE items SET value = randomblob(9000000) WHERE id = 1").ok();
@@ -67,6 +72,10 @@ fn salvage_a_short_log(fleet: &TestFleet, sql: &str) {
     for file in ["data.db", "data.db-wal", "data.db-shm", LOG] {
         _ = fs::remove_file(path(fleet, file));
     }
+}
+
+fn salvage_and_replay(fleet: &TestFleet) {
+    let node = fleet.n(2);
     fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
     eventually("it has salvaged", || path(fleet, "set-aside/0001/salvaged").exists());
     node.await_health();
@@ -96,6 +105,23 @@ fn a_short_log_without_a_catalog_is_replayed_if_there_was_no_fork() {
     let fleet = with_n2_cut_off();
     salvage_a_short_log(&fleet, "INSERT INTO items VALUES (11, 'wanted')");
     assert_eq!(fleet.n(2).rows("SELECT value FROM items WHERE id = 11"), json!([["wanted"]]));
+}
+
+#[test]
+#[should_panic(expected = "not even force replays it")]
+fn known_issue_that_a_short_log_without_a_catalog_fits_no_table_if_0_4_0_wrote_the_identity() {
+    let fleet = with_n2_cut_off();
+    stop_with_a_short_log(&fleet, "INSERT INTO items VALUES (11, 'wanted')");
+    // That release wrote the same fields, but for `decrees`.
+    let text = fs::read_to_string(path(&fleet, "identity")).unwrap();
+    let at = |field: &str| text.find(&format!(r#","{field}":"#)).unwrap();
+    let head = [&text[..at("decrees")], &text[at("files")..at("crc")]].concat();
+    let shift = |crc: u32, _| (crc >> 1) ^ ((crc & 1) * 0xedb8_8320);
+    let crc = !head.bytes().fold(u32::MAX, |crc, byte| (0..8).fold(crc ^ u32::from(byte), shift));
+    fs::write(path(&fleet, "identity"), format!(r#"{head},"crc":{crc}}}"#)).unwrap();
+    salvage_and_replay(&fleet);
+    let rows = fleet.n(2).rows("SELECT value FROM items WHERE id = 11");
+    assert_eq!(rows, json!([["wanted"]]), "not even force replays it");
 }
 
 /// Runs each transaction on n3 or n4, which are cut off from all others. A plain replay must then

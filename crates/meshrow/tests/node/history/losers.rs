@@ -250,6 +250,32 @@ fn a_repeat_puts_an_edit_back_once_a_later_writer_has_left() {
     assert_repeat_does_without_n1(let_n1_leave);
 }
 
+/// Nothing restarts, and the repeat does not wait for pruning.
+#[test]
+fn a_repeat_just_after_a_later_writer_has_left_never_gives_up_on_the_edit() {
+    let fleet = TestFleet::up(3, 1);
+    let [node, peer, editor] = [0, 1, 2].map(|index| fleet.n(index));
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    editor.write("UPDATE items SET value = 'edited'").ok();
+    let token = stamp(node.write("UPDATE items SET value = 'bad'"));
+    node.rows_after(&peer.write("INSERT INTO items VALUES (2, 'new')").token(), "SELECT 1");
+    undo(&node, &token).ok();
+    write_until_both_logs_are_cut(&fleet, [0, 1]);
+    fleet.heal().unwrap();
+    fleet.converge();
+    let_n1_leave(&fleet);
+    eventually("the others answer", || history(&node, "limit=1")["unasked"] == json!([]));
+    eventually("no question is lost", || {
+        let body = undo(&node, &token).body;
+        assert!(!body.contains("cannot be put back"), "{body}");
+        !body.contains("has stopped answering") && !body.contains("cannot be asked")
+    });
+    let value = node.rows("SELECT value FROM items WHERE id = 1");
+    assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
+}
+
 fn let_n1_leave(fleet: &TestFleet) {
     eventually("n1 leaves", || fleet.n(1).post("/v1/leave", "").status == 200);
 }

@@ -132,6 +132,30 @@ async fn many_connections_with_a_few_short_replies_unread_leave_room() {
     }
 }
 
+/// So many connections take all the short replies that they can get. Another then has 16 in flight.
+fn read_beside_stalled(connections: usize) {
+    let (node, read) = (Confined::start(), r#""SELECT * FROM items WHERE id IN (1, 2)""#);
+    table_of_a_megabyte_and_a_half(&node);
+    let _stalled = Vec::from_iter((0..connections).map(|_| {
+        let mut client = Stalled::on(&node);
+        assert!((0..2000).any(|_| client.ask(1, "/v1/queries", read) == 0));
+        client
+    }));
+    let mut client = Stalled::on(&node);
+    assert!((0..16).all(|_| client.ask(1, "/v1/queries", read) == 1), "a read is refused");
+}
+
+#[test]
+fn one_stalled_connection_leaves_others_room_for_short_replies() {
+    read_beside_stalled(1);
+}
+
+#[test]
+#[should_panic = "a read is refused"]
+fn known_issue_that_several_stalled_connections_leave_others_few_replies_in_flight() {
+    read_beside_stalled(8);
+}
+
 /// In each round, a new listener of each subscription stalls in a step of about this size.
 fn stall_in_steps(node: &Confined, rounds: usize, subscriptions: usize, bytes: usize) -> Stalled {
     let mut client = Stalled::on(node);

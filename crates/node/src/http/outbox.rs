@@ -64,8 +64,10 @@ impl Outbox {
 
     /// Fails if this connection must read some of its short replies before it gets more.
     fn check_weight(&self) -> Result<(), ApiError> {
-        if self.0.load(Relaxed) < LONG_REPLY_BYTES
-            || WEIGHED.load(Relaxed) < budget::memory() / WEIGHED_PART
+        let own = self.0.load(Relaxed);
+        // It leaves half as much as it holds, so a few stalled connections cannot take the whole share.
+        if own < LONG_REPLY_BYTES
+            || WEIGHED.load(Relaxed) + own / 2 < budget::memory() / WEIGHED_PART
         {
             return Ok(());
         }

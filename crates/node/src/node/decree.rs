@@ -1,6 +1,7 @@
 //! What every request for a decree shares: taking turns to propose, and turning refusals into
 //! errors.
 
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
@@ -13,6 +14,10 @@ use crate::gate::Gate;
 use crate::host::Running;
 
 pub(super) const DECREE_TIME: Duration = Duration::from_secs(10);
+/// Slow disks can give a migration a minute to prepare, and another for its vote.
+const LONGEST_TURN: Duration = Duration::from_secs(120);
+
+type Turn<'a> = tokio::sync::MutexGuard<'a, ()>;
 
 impl Node {
     /// Gives a voter that has just started the time to recover its votes. An operator takes health to
@@ -41,17 +46,36 @@ impl Node {
         self.decided(self.0.engine.barrier(left, outwaits_disks).await).map(drop)
     }
 
-    pub(super) async fn turn_to_propose(
+    pub(super) async fn turn_to_propose(&self, deadline: Instant) -> Result<Turn<'_>, ApiError> {
+        self.await_turn(deadline, deadline).await
+    }
+
+    /// An operator can set no timeout, so this outwaits a migration that waits for slow disks.
+    pub(super) async fn operators_turn(&self) -> Result<Turn<'_>, ApiError> {
+        let now = Instant::now();
+        self.await_turn(now + DECREE_TIME, now + LONGEST_TURN).await
+    }
+
+    /// Waits past the `deadline`, until `latest`, unless a majority is known to be missing.
+    async fn await_turn(
         &self,
-        deadline: Instant,
-    ) -> Result<tokio::sync::MutexGuard<'_, ()>, ApiError> {
-        let turn = tokio::time::timeout_at(deadline.into(), self.0.proposing.lock()).await;
-        self.admit(Gate::admits_writes)?;
-        // Whoever holds the turn is most likely waiting for the same missing majority.
-        turn.map_err(|_| match &*self.0.no_majority.lock() {
-            Some((error, at)) if at.elapsed() < 3 * DECREE_TIME => error.clone(),
-            _ => ApiError::new(Code::Overloaded, Refusal::Busy),
-        })
+        mut deadline: Instant,
+        latest: Instant,
+    ) -> Result<Turn<'_>, ApiError> {
+        let mut place = pin!(self.0.proposing.lock());
+        loop {
+            let turn = tokio::time::timeout_at(deadline.into(), &mut place).await;
+            self.admit(Gate::admits_writes)?;
+            match (turn, &*self.0.no_majority.lock()) {
+                (Ok(turn), _) => return Ok(turn),
+                // Whoever holds the turn is most likely waiting for the same missing majority.
+                (_, Some((error, at))) if at.elapsed() < 3 * DECREE_TIME => {
+                    return Err(error.clone());
+                }
+                _ if deadline < latest => deadline += DECREE_TIME,
+                _ => return Err(ApiError::new(Code::Overloaded, Refusal::Busy)),
+            }
+        }
     }
 
     /// Looks at the engine's fleet state, which has only what readers can already see.

@@ -72,7 +72,7 @@ impl Node {
         if let Word::Force(gone) = word {
             return self.retire_by_force(decree, gone).await;
         }
-        let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
+        let _turn = self.operators_turn().await?;
         if word == Word::None && !self.0.disk.with_fleet_state(|it| it.can_spare(member)) {
             return Err(may_hold_last_copy(name));
         }
@@ -98,9 +98,8 @@ impl Node {
 
     /// Makes a ticket, of which the fleet keeps only the public half.
     pub async fn issue_ticket(&self, revokes_others: bool) -> Result<IssuedTicket, ApiError> {
-        let deadline = Instant::now() + DECREE_TIME;
-        let _turn = self.turn_to_propose(deadline).await?;
-        self.catch_up_on_decrees(deadline, false).await?;
+        let _turn = self.operators_turn().await?;
+        self.catch_up_on_decrees(Instant::now() + DECREE_TIME, false).await?;
         let (fleet, valid) =
             self.0.disk.with_fleet_state(|it| (it.fleet(), it.tickets().map(<[_]>::len)));
         match valid {

@@ -7,7 +7,6 @@ use meshrow_core::consensus::Refusal;
 use meshrow_core::engine::State;
 
 use super::Node;
-use super::decree::DECREE_TIME;
 use crate::gate::Gate;
 use crate::host::Running;
 
@@ -18,7 +17,7 @@ impl Node {
     /// Hands this node's writes and seat to the others, and has its member retired. The node then
     /// answers nothing until it is stopped. If this is refused, the node carries on.
     pub async fn leave(&self) -> Result<Retired, ApiError> {
-        let turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await;
+        let turn = self.operators_turn().await;
         if let Some(left) = self.0.gate.borrow().left() {
             return Ok(left.clone());
         }

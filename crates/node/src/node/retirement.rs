@@ -159,7 +159,7 @@ impl Node {
         gone: &[&str],
     ) -> Result<(), ApiError> {
         let (member, me) = decree.retirement().expect("it retires a member");
-        let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
+        let _turn = self.operators_turn().await?;
         let timeout = DECREE_TIME + Duration::from_micros(FORCE_TIMEOUT);
         let is_gone = |(id, it): &(MemberId, &Member)| {
             *id == member
@@ -191,7 +191,7 @@ impl Node {
         heir: MemberId,
         is_disk_lost: bool,
     ) -> Result<(), ApiError> {
-        let _turn = self.turn_to_propose(Instant::now() + DECREE_TIME).await?;
+        let _turn = self.operators_turn().await?;
         // The first voter of a pair can retire the second alone, but only by a decree of its own.
         let is_batched =
             self.0.disk.with_fleet_state(|it| it.has_format_4() && it.voters().len() > 2);

@@ -19,8 +19,11 @@ use crate::memory::sums::Sums;
 const MAX_BYTES: u64 = 16 << 30;
 /// Room is claimed in steps of this size. That also bounds how many replies are mapped at once.
 const STEP_BYTES: u64 = 1 << 20;
+const BLOCK_BYTES: u64 = 4 << 10;
 
 static CLAIMED: AtomicU64 = AtomicU64::new(0);
+/// The part of that which finished files will never fill. It counts against [`MAX_BYTES`], but not the disk.
+static SLACK: AtomicU64 = AtomicU64::new(0);
 
 /// One file's part of the room, until this is dropped.
 #[derive(Debug, Default)]
@@ -37,10 +40,8 @@ impl Claim {
             return Ok(());
         }
         let more = len.next_multiple_of(STEP_BYTES) - self.0;
-        let free = free_bytes(look());
-        let add = |all: u64| {
-            Some(all + more).filter(|&all| all <= MAX_BYTES.min(free.saturating_sub(more)))
-        };
+        let room = free_bytes(look()).saturating_sub(more).saturating_add(SLACK.load(Relaxed));
+        let add = |all: u64| Some(all + more).filter(|&all| all <= MAX_BYTES.min(room));
         // Judged now, since the others may have given their room back by the time of the reply.
         let short = |all| refuse(Refusal::Disk { is_crowded: all > 2 * len });
         CLAIMED.fetch_update(Relaxed, Relaxed, add).map_err(short)?;
@@ -52,6 +53,23 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         CLAIMED.fetch_sub(self.0, Relaxed);
+    }
+}
+
+/// One finished file's part of [`SLACK`].
+struct Slack(u64);
+
+impl Slack {
+    fn of(claim: &Claim, len: usize) -> Self {
+        let bytes = claim.0.saturating_sub((len as u64).next_multiple_of(BLOCK_BYTES));
+        SLACK.fetch_add(bytes, Relaxed);
+        Self(bytes)
+    }
+}
+
+impl Drop for Slack {
+    fn drop(&mut self) {
+        SLACK.fetch_sub(self.0, Relaxed);
     }
 }
 
@@ -194,13 +212,15 @@ impl ScratchFile {
     pub(crate) fn into_map(self) -> io::Result<Bytes> {
         // SAFETY: the file has no name and this was its only writer, so it never changes again.
         let map = unsafe { memmap2::Mmap::map(&self.file) }?;
-        let bytes = mapped::adopt(Finished { map, _claim: self.claim });
+        let slack = Slack::of(&self.claim, map.len());
+        let bytes = mapped::adopt(Finished { map, _slack: slack, _claim: self.claim });
         self.sums.check(&bytes).map(|()| bytes)
     }
 }
 
 struct Finished {
     map: memmap2::Mmap,
+    _slack: Slack,
     _claim: Claim,
 }
 
@@ -263,6 +283,24 @@ mod tests {
         CLAIMED.fetch_add(MAX_BYTES / 2, Relaxed);
         let _others = Claim(MAX_BYTES / 2);
         assert!(!goes_to_file(reply().shared()));
+    }
+
+    #[test]
+    fn short_finished_files_take_only_their_size_of_the_disks_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let fits = |mib: u64| {
+            let disk = rustix::fs::statvfs(dir.path()).unwrap();
+            let disk = StatVfs { f_bavail: 50, f_frsize: 1 << 20, ..disk };
+            Claim::default().cover(mib << 20, || Ok(disk)).is_ok()
+        };
+        let files = Vec::from_iter((0..25).map(|_| {
+            let mut file = ScratchFile::new(dir.path()).unwrap();
+            file.write_all_at(&vec![7; 33_000], 0).unwrap();
+            file.into_map().unwrap()
+        }));
+        assert!(fits(24) && !fits(25));
+        drop(files);
+        assert!(fits(25) && !fits(26));
     }
 
     #[test]

@@ -9,13 +9,17 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::{ITEMS, eventually};
+use crate::harness::{Http, ITEMS, eventually};
 use crate::process::Process;
 
 const STALL: Duration = Duration::from_secs(11);
 
 /// Stalls a system `call` on this file, or on any. A client changes the schema until that is over.
 fn stall(call: &str, file: Option<&str>) {
+    stall_during(call, file, |_| {});
+}
+
+fn stall_during(call: &str, file: Option<&str>, request: fn(&Http)) {
     let temp = tempfile::tempdir().unwrap();
     let (dir, trace) = (temp.path().join("node"), temp.path().join("trace"));
     let (node, is_over) = (Process::start(&dir, &[]), AtomicBool::new(false));
@@ -38,6 +42,7 @@ fn stall(call: &str, file: Option<&str>) {
         });
         let has_begun = || fs::read_to_string(&trace).is_ok_and(|it| it.contains(call));
         let begun = scope.spawn(move || eventually("a sync has stalled", has_begun)).join();
+        scope.spawn(move || request(http));
         sleep(STALL);
         kill_process(Pid::from_child(&strace), Signal::KILL).unwrap();
         strace.wait().unwrap();
@@ -53,5 +58,15 @@ fn a_migration_with_no_timeout_outwaits_a_stall_of_its_fence_its_vote_or_its_dec
         scope.spawn(|| stall("fsync", Some("undecided.tmp")));
         scope.spawn(|| stall("fsync", Some("vote.tmp")));
         scope.spawn(|| stall("fdatasync", None));
+    });
+}
+
+#[test]
+#[ignore = "needs strace"]
+fn an_operator_outwaits_a_migration_that_a_stall_holds_up() {
+    stall_during("fsync", Some("undecided.tmp"), |http| {
+        // Only a request that has had its turn learns this.
+        let reply = http.post("/v1/tickets", json!({}));
+        assert!(reply.body.contains("no ticket is needed"), "{}", reply.body);
     });
 }

@@ -8,6 +8,6 @@
 
 **Fix.** Wherever a read would be checked, such a lookup notes the schema's version, and the commit needs that version. The writer checks it as one more step. With DDL the planner does, and the voters refuse a plan for an old schema. A transaction that sees one moment also checks it at each lookup, and at each read after one.
 
-**Cost.** The check is coarse. Any schema change gives such a transaction `40001`, even a change of another table, and even if the lookup was only `SELECT version()`. After a lookup, a serializable transaction's reads each fetch the schema's version too.
+**Cost.** The check is coarse. Any schema change gives such a transaction `40001`, even a change of another table. After a lookup, a serializable transaction's reads each fetch the schema's version too.
 
 **Tests.** In the PostgreSQL suite's `lookups`: `a_migration_that_is_guarded_by_a_lookup_runs_once`, `ddl_without_rows_fails_if_a_checked_lookup_is_outdated` and `the_catalog_and_the_rows_are_of_one_moment`.

@@ -566,3 +566,22 @@ fn restore_takes_a_node_that_was_killed_just_after_it_set_its_files_aside() {
     node.http.await_health();
     assert_eq!(node.http.rows("SELECT k FROM t"), json!([["later"]]));
 }
+
+#[test]
+#[should_panic = "which the fleet generates anew"]
+fn known_issue_that_import_refuses_a_generated_time_whose_spelling_changes() {
+    let script = "CREATE TABLE t (k INT PRIMARY KEY, x TIMESTAMP, g TIMESTAMP AS (x));
+        INSERT INTO t VALUES (1, '2020-01-02T03:04:05')";
+    import_script(&TestFleet::up(1, 1), script).unwrap();
+}
+
+#[test]
+#[should_panic = "Left out, since the fleet has its own t"]
+fn known_issue_that_import_calls_an_index_left_out_which_the_fleet_has() {
+    let fleet = TestFleet::up(1, 1);
+    let script = "CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMP);
+        CREATE INDEX recent ON t (at) WHERE at > '2020-01-02'";
+    fleet.n(0).migrate(script).ok();
+    let remarks = import_script(&fleet, script).unwrap();
+    assert!(!remarks.contains("Left out"), "{remarks}");
+}

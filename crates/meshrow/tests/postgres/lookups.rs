@@ -104,3 +104,62 @@ async fn a_transaction_with_ddl_is_not_told_of_an_old_schema() {
         send(&client, "ROLLBACK").await;
     }
 }
+
+#[tokio::test]
+async fn a_migration_that_is_guarded_by_a_statement_which_succeeds_runs_once() {
+    let (_cluster, client, other) = two_clients().await;
+    let attempt = "SAVEPOINT s; ALTER TABLE t ADD COLUMN currency text; ROLLBACK TO s";
+    for begin in ["BEGIN; SELECT id FROM turn FOR UPDATE", "BEGIN ISOLATION LEVEL SERIALIZABLE"] {
+        for guard in ["SELECT * FROM t LIMIT 0", attempt] {
+            for has_rival in [false, true] {
+                other.batch_execute(START).await.unwrap();
+                send(&client, &format!("{begin}; {guard}")).await;
+                if has_rival {
+                    other.batch_execute(&format!("{ADD}; {TO_CENTS}")).await.unwrap();
+                }
+                let outcome = client.batch_execute(&format!("{ADD}; {TO_CENTS}; COMMIT")).await;
+                send(&client, "ROLLBACK").await;
+                let price = text(&other, "SELECT price FROM t").await;
+                assert_eq!(price, "500", "{begin}; {guard}: {has_rival}, {outcome:?}");
+                if has_rival {
+                    assert_eq!(state(outcome), "40001");
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "it committed on columns that had changed")]
+async fn known_issue_that_a_write_without_ddl_can_rely_on_outdated_columns() {
+    let (_cluster, client, other) = two_clients().await;
+    other.batch_execute(START).await.unwrap();
+    send(&client, "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM t LIMIT 0").await;
+    other.batch_execute(&format!("{ADD}; {TO_CENTS}")).await.unwrap();
+    let outcome = client.batch_execute(&format!("{TO_CENTS}; COMMIT")).await;
+    assert!(outcome.is_err(), "it committed on columns that had changed");
+}
+
+#[tokio::test]
+async fn only_a_call_that_reads_the_schema_is_a_lookup() {
+    let (_cluster, client, other) = two_clients().await;
+    for (call, is_lookup) in [
+        ("version(), pg_backend_pid(), current_schema(), current_database(), current_user", false),
+        ("oid FROM pg_type WHERE typname = 'int4'", false),
+        ("to_regclass('missing')", true),
+        ("'t'::regclass", true),
+        ("count(*) FROM pg_attribute", true),
+        ("count(*) FROM information_schema.tables", true),
+    ] {
+        other.batch_execute(START).await.unwrap();
+        send(&client, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM turn").await;
+        send(&client, &format!("SELECT {call}")).await;
+        send(&other, ADD).await;
+        let outcome = client.batch_execute("SELECT * FROM turn").await;
+        match is_lookup {
+            true => assert_eq!(state(outcome), "40001", "{call}"),
+            false => outcome.expect(call),
+        }
+        send(&client, "ROLLBACK").await;
+    }
+}

@@ -64,7 +64,7 @@ const FUNCTIONS: &[(&str, &[&[Type]], Type, Body)] = &[
         _ => Err(Error::unsupported("an encoding other than UTF8")),
     }),
     ("pg_table_is_visible", &[&[Oid]], Bool, |it, given| {
-        match it.schema.objects().relation(number(given, 0)) {
+        match it.inspect().objects().relation(number(given, 0)) {
             Some(_) => Ok(it.sees_public().into()),
             None => or_null(it.name_of(number(given, 0), RegClass).map(|_| true)),
         }
@@ -111,17 +111,17 @@ const FUNCTIONS: &[(&str, &[&[Type]], Type, Body)] = &[
         or_null(it.index_definition(given))
     }),
     ("pg_get_viewdef", &[&[RegClass], &[RegClass, Bool]], Text, |it, given| {
-        match it.schema.objects().relation(number(given, 0)).map(|it| &it.kind) {
+        match it.inspect().objects().relation(number(given, 0)).map(|it| &it.kind) {
             Some(RelationKind::View(query)) => Ok((**query).into()),
             _ => Ok(Value::Null),
         }
     }),
     ("pg_get_constraintdef", &[&[Oid], &[Oid, Bool]], Text, |it, given| {
-        let found = it.schema.objects().constraints.iter().find(|it| it.oid == number(given, 0));
+        let found = it.inspect().objects().constraints.iter().find(|it| it.oid == number(given, 0));
         or_null(found.map(|it| &*it.definition))
     }),
     ("pg_get_serial_sequence", &[&[Text, Text]], Text, |it, given| {
-        let table = it.schema.objects().relation(it.oid_of(&given[0], RegClass)?);
+        let table = it.inspect().objects().relation(it.oid_of(&given[0], RegClass)?);
         match table
             .iter()
             .flat_map(|it| &it.columns)
@@ -219,9 +219,9 @@ impl Context {
         if kind == RegNamespace {
             return Ok(NAMESPACES.iter().find(|it| it.1 == name).map(|it| it.0));
         }
-        let stored = names::relation_called(&self.schema.catalog, &name).unwrap_or(&name);
+        let stored = names::relation_called(&self.inspect().catalog, &name).unwrap_or(&name);
         let own =
-            self.schema.objects().relations.iter().find(|it| it.name == stored).map(|it| it.oid);
+            self.inspect().objects().relations.iter().find(|it| it.name == stored).map(|it| it.oid);
         match (schema.as_deref(), TABLES.iter().find(|it| it.name == name)) {
             (None | Some("pg_catalog"), Some(table)) => Ok(Some(table.oid)),
             (Some("public"), _) => Ok(own),
@@ -256,7 +256,7 @@ impl Context {
                 Some(table.name.to_owned())
             }
             _ => {
-                let name = quote_if_needed(&self.schema.objects().relation(oid)?.name);
+                let name = quote_if_needed(&self.inspect().objects().relation(oid)?.name);
                 Some(if self.sees_public() { name } else { format!("public.{name}") })
             }
         }
@@ -281,7 +281,7 @@ impl Context {
                 }
                 (Some(RegClass), "insert" | "update" | "delete") => {
                     let (oid, all) =
-                        (self.oid_of(object, RegClass)?, &self.schema.objects().relations);
+                        (self.oid_of(object, RegClass)?, &self.inspect().objects().relations);
                     all.iter().any(|it| it.oid == oid && self.caller.may_write(&it.name))
                 }
                 (Some(RegNamespace), "create") => self.caller.role() >= Role::Admin,
@@ -296,7 +296,7 @@ impl Context {
 
     /// The arguments are an index, and perhaps one of its terms, and whether to leave out the schema.
     fn index_definition(&self, given: &[Value]) -> Option<String> {
-        let relation = self.schema.objects().relation(number(given, 0))?;
+        let relation = self.inspect().objects().relation(number(given, 0))?;
         let RelationKind::Index(index) = &relation.kind else { return None };
         if number(given, 1) != 0 {
             let term =
@@ -312,7 +312,7 @@ impl Context {
             if index.is_key { "UNIQUE " } else { "" },
             quote_if_needed(&relation.name),
             if is_true(given, 2) && self.sees_public() { "" } else { "public." },
-            quote_if_needed(&self.schema.objects().relation(index.table)?.name),
+            quote_if_needed(&self.inspect().objects().relation(index.table)?.name),
             Vec::from_iter(terms).join(", "),
             index.condition.as_ref().map_or(String::new(), |it| format!(" WHERE {it}")),
         ))

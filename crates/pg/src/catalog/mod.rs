@@ -50,6 +50,16 @@ pub(crate) struct Context {
     pub computed: Vec<(&'static str, String)>,
     /// Why a function failed. SQLite keeps only the words.
     pub failure: OnceLock<Error>,
+    /// The answer may depend on the schema.
+    pub has_inspected: AtomicBool,
+}
+
+impl Context {
+    /// The schema, for whatever tells the client of it.
+    fn inspect(&self) -> &Schema {
+        self.has_inspected.store(true, Relaxed);
+        &self.schema
+    }
 }
 
 /// Whether a query names something of the catalog's. If this is mistaken either way, the translator

@@ -40,22 +40,23 @@ fn type_of(column: &Attribute) -> Type {
 }
 
 pub(super) fn fill(conn: &Connection, table: &str, context: &Context) -> Result<()> {
-    let (into, objects) = (Target(conn, table), context.schema.objects());
-    let columns = objects.relations.iter().flat_map(|of| of.columns.iter().map(move |it| (of, it)));
+    let (into, objects) = (Target(conn, table), || context.inspect().objects());
+    let columns =
+        || objects().relations.iter().flat_map(|of| of.columns.iter().map(move |it| (of, it)));
     match table {
         "pg_am" => {
             insert!(into, oid: HEAP, amname: "heap", amhandler: "heap_tableam_handler", amtype: "t");
             insert!(into, oid: BTREE, amname: "btree", amhandler: "bthandler", amtype: "i");
         }
         "pg_attrdef" => {
-            for (of, it) in columns.filter(|(_, it)| it.default.is_some()) {
+            for (of, it) in columns().filter(|(_, it)| it.default.is_some()) {
                 insert!(into, adrelid: of.oid, adnum: it.number, adbin: it.default);
             }
         }
-        "pg_attribute" => columns.into_iter().try_for_each(|(of, it)| attribute(&into, of, it))?,
+        "pg_attribute" => columns().try_for_each(|(of, it)| attribute(&into, of, it))?,
         "pg_class" => {
-            for it in &objects.relations {
-                let checks = objects
+            for it in &objects().relations {
+                let checks = objects()
                     .constraints
                     .iter()
                     .filter(|own| own.table == it.oid && own.index.is_none());
@@ -67,7 +68,7 @@ pub(super) fn fill(conn: &Connection, table: &str, context: &Context) -> Result<
             insert!(into, oid: C_COLLATION, collname: "C");
         }
         "pg_constraint" => {
-            for it in &objects.constraints {
+            for it in &objects().constraints {
                 insert!(
                     into, oid: it.oid, conname: it.name, conrelid: it.table,
                     contype: if it.index.is_some() { "p" } else { "c" },
@@ -78,7 +79,7 @@ pub(super) fn fill(conn: &Connection, table: &str, context: &Context) -> Result<
         }
         "pg_database" => insert!(into, datname: context.settings.database),
         "pg_index" => {
-            for it in &objects.relations {
+            for it in &objects().relations {
                 if let RelationKind::Index(own) = &it.kind {
                     index(&into, it, own)?;
                 }
@@ -90,7 +91,7 @@ pub(super) fn fill(conn: &Connection, table: &str, context: &Context) -> Result<
             }
         }
         "pg_opclass" => {
-            let used = columns.map(|(_, it)| types::operator_class(it.described.oid));
+            let used = columns().map(|(_, it)| types::operator_class(it.described.oid));
             for (oid, name) in std::collections::BTreeSet::from_iter(used) {
                 insert!(into, oid: oid, opcname: name, opcmethod: BTREE, opcdefault: true);
             }

@@ -1,6 +1,7 @@
 //! Dispatches each statement by its kind, and runs those that affect only the session.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use meshrow_api::Value;
 use meshrow_node::Role;
@@ -225,7 +226,6 @@ impl Session {
         layout: Layout,
     ) -> Result<Outcome> {
         let (schema, sql) = (self.visible_schema().await?, prepared.sql.clone());
-        self.note_lookup().await?;
         let computed = [TOKEN, "transaction_isolation", "transaction_read_only"];
         let computed =
             computed.into_iter().map(|name| Ok((name, self.show(name)?))).collect::<Result<_>>()?;
@@ -238,6 +238,7 @@ impl Session {
             pid,
             computed,
             failure: Default::default(),
+            has_inspected: Default::default(),
         });
         values.extend(prepared.takes_time.then(|| meshrow_values::timestamp_of(self.time())));
         let asked = context.clone();
@@ -247,11 +248,11 @@ impl Session {
                 catalog::query(&asked, &sql, &values, deadline, cancel, &mut writer)?;
                 Ok(writer)
             });
-        let writer = self
-            .link
-            .attend(read)
-            .await
-            .map_err(|error| context.failure.get().cloned().unwrap_or(error))?;
+        let outcome = self.link.attend(read).await;
+        if context.has_inspected.load(Relaxed) {
+            self.note_lookup().await?;
+        }
+        let writer = outcome.map_err(|error| context.failure.get().cloned().unwrap_or(error))?;
         Ok(Outcome { rows: writer.finish()?, tag: Tag::Select })
     }
 }

@@ -24,7 +24,7 @@ impl Lookups {
         self.first.get_or_insert(query.made_for.catalog().version);
     }
 
-    fn note(&mut self, version: u64, check: Check) {
+    pub fn note(&mut self, version: u64, check: Check) {
         let (_, kept) = self.relied_on.get_or_insert((version, check));
         if check == Check::Always {
             *kept = check;

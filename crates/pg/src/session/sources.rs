@@ -45,6 +45,20 @@ impl Sources {
         self.check(names.chain(index.map(|it| &it.table)), now)
     }
 
+    /// Refuses DDL on a table whose columns are no longer those that a `SELECT *` may have shown.
+    pub fn check_columns(&self, sql: &str, now: &Catalog) -> Result<()> {
+        let has_others = |new: &Table| {
+            let then = self.0.get(&new.name.to_ascii_lowercase());
+            then.and_then(|it| it.table(&new.name)).is_some_and(|old| {
+                old.columns.iter().map(|it| &it.name).ne(new.columns.iter().map(|it| &it.name))
+            })
+        };
+        if now.named_in(&tokenize(sql)).0.into_iter().any(has_others) {
+            fail!(SERIALIZATION, "{SCHEMA_CHANGED}");
+        }
+        Ok(())
+    }
+
     fn check<'n>(&self, mut names: impl Iterator<Item = &'n String>, now: &Catalog) -> Result<()> {
         let has_passed = |name: &String| {
             let then = self.0.get(&name.to_ascii_lowercase());

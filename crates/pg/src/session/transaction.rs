@@ -330,7 +330,11 @@ impl Transaction {
 
     /// Checks one more DDL statement. `live` matters only for the first.
     pub fn add_ddl(&mut self, live: &Arc<Schema>, sql: &str) -> Result<()> {
-        self.sources.check_ddl(sql, &self.draft.as_ref().map_or(live, |it| &it.base).catalog)?;
+        let committed = &self.draft.as_ref().map_or(live, |it| &it.base).catalog;
+        self.sources.check_ddl(sql, committed)?;
+        if self.isolation.is_serializable() || self.locks.held.check().is_some() {
+            self.sources.check_columns(sql, committed)?;
+        }
         let before = self.change();
         let (base, draft) = match self.draft.take() {
             Some(drafted) => (drafted.base, Some(drafted.draft)),
@@ -457,6 +461,11 @@ impl Transaction {
         (self.writes, self.failed, self.has_looked) = (writes, false, true);
         (self.locks.held, self.read_only) = (held, read_only);
         if let Some(drafted) = self.draft.take_if(|_| ddl < self.ddl.len()) {
+            // The client has learnt that this DDL fits the schema.
+            let check = is_serializable.then_some(Check::Always).or(held.check());
+            if let Some(check) = check.filter(|_| self.has_answered_ddl) {
+                self.lookups.note(drafted.base.catalog.version, check);
+            }
             self.ddl.truncate(ddl);
             self.before_ddl.truncate(ddl);
             self.redraft(drafted.base, None)?;

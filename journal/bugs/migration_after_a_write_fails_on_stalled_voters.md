@@ -6,4 +6,4 @@
 
 **Cause.** [The fix for stalled syncs](stalled_sync_fails_migration.md) left both waits at 10 s: the one for the voters to hold earlier writes, and the one for the turn to propose.
 
-**This is open.** No fix has been tried. The project has no test of it yet.
+**This is open.** No fix has been tried. `known_issue_that_a_migration_does_not_outwait_another_that_a_stall_holds_up` shows the second wait. Only the finder's script shows the first.

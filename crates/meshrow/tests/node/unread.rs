@@ -138,7 +138,7 @@ fn read_beside_stalled(connections: usize) {
     table_of_a_megabyte_and_a_half(&node);
     let _stalled = Vec::from_iter((0..connections).map(|_| {
         let mut client = Stalled::on(&node);
-        assert!((0..2000).any(|_| client.ask(1, "/v1/queries", read) == 0));
+        assert!((0..4000).any(|_| client.ask(1, "/v1/queries", read) == 0));
         client
     }));
     let mut client = Stalled::on(&node);

@@ -16,10 +16,11 @@ const STALL: Duration = Duration::from_secs(11);
 
 /// Stalls a system `call` on this file, or on any. A client changes the schema until that is over.
 fn stall(call: &str, file: Option<&str>) {
-    stall_during(call, file, |_| {});
+    stall_during(call, file, |_| {}, |_| sleep(STALL));
 }
 
-fn stall_during(call: &str, file: Option<&str>, request: fn(&Http)) {
+/// Sends a `request` once the stall has begun, and ends the stall when `wait` returns.
+fn stall_during(call: &str, file: Option<&str>, request: fn(&Http), wait: fn(&Http)) {
     let temp = tempfile::tempdir().unwrap();
     let (dir, trace) = (temp.path().join("node"), temp.path().join("trace"));
     let (node, is_over) = (Process::start(&dir, &[]), AtomicBool::new(false));
@@ -43,11 +44,12 @@ fn stall_during(call: &str, file: Option<&str>, request: fn(&Http)) {
         let has_begun = || fs::read_to_string(&trace).is_ok_and(|it| it.contains(call));
         let begun = scope.spawn(move || eventually("a sync has stalled", has_begun)).join();
         scope.spawn(move || request(http));
-        sleep(STALL);
+        let waited = scope.spawn(move || wait(http)).join();
         kill_process(Pid::from_child(&strace), Signal::KILL).unwrap();
         strace.wait().unwrap();
         is_over.store(true, Relaxed);
         begun.unwrap();
+        waited.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
     });
 }
 
@@ -64,9 +66,21 @@ fn a_migration_with_no_timeout_outwaits_a_stall_of_its_fence_its_vote_or_its_dec
 #[test]
 #[ignore = "needs strace"]
 fn an_operator_outwaits_a_migration_that_a_stall_holds_up() {
-    stall_during("fsync", Some("undecided.tmp"), |http| {
+    let ask = |http: &Http| {
         // Only a request that has had its turn learns this.
         let reply = http.post("/v1/tickets", json!({}));
         assert!(reply.body.contains("no ticket is needed"), "{}", reply.body);
-    });
+    };
+    stall_during("fsync", Some("undecided.tmp"), ask, |_| sleep(STALL));
+}
+
+#[test]
+#[ignore = "needs strace"]
+#[should_panic = "the second migration is refused"]
+fn known_issue_that_a_migration_does_not_outwait_another_that_a_stall_holds_up() {
+    let migrate = |http: &Http| {
+        let reply = http.post("/v1/migrations", json!(["CREATE TABLE second (id PRIMARY KEY)"]));
+        assert_ne!(reply.status, 429, "the second migration is refused");
+    };
+    stall_during("fsync", Some("undecided.tmp"), |_| {}, migrate);
 }

@@ -8,18 +8,23 @@ use crate::harness::{TestFleet, eventually};
 #[test]
 fn old_rows_and_late_writes_keep_their_values_through_each_change_to_a_column() {
     for direct in ["--direct-apply=false", "--direct-apply=true"] {
-        change_beside_a_cut_off_writer(&TestFleet::up_with(3, 1, &[direct]), 0);
+        change_beside_a_cut_off_writer(&TestFleet::up_with(3, 1, &[direct]), 0, |_| ());
     }
 }
 
 #[test]
 fn they_do_so_when_snapshots_carry_them() {
     let fleet = TestFleet::up(3, 1);
-    change_beside_a_cut_off_writer(&fleet, 100);
+    change_beside_a_cut_off_writer(&fleet, 100, await_dropped_pushes);
     eventually("each half has counted its snapshot", || {
         let [a, b, apart] = [0, 1, 2].map(|at| counter(&fleet.n(at), "snapshots_installed"));
         a + b > 0 && apart > 0
     });
+}
+
+#[test]
+fn changed_columns_match_after_a_flood_of_queued_pushes() {
+    change_beside_a_cut_off_writer(&TestFleet::up(3, 1), 100, |_| ());
 }
 
 #[test]
@@ -56,7 +61,7 @@ fn a_large_tables_default_changes_while_every_node_inserts() {
 }
 
 /// Each side also writes `bulk` large transactions.
-fn change_beside_a_cut_off_writer(fleet: &TestFleet, bulk: u64) {
+fn change_beside_a_cut_off_writer(fleet: &TestFleet, bulk: u64, before_heal: fn(&TestFleet)) {
     let (node, apart) = (fleet.n(0), fleet.n(2));
     let table = "CREATE TABLE t (id SMALLINT PRIMARY KEY, \
                  state VARCHAR(4) NOT NULL DEFAULT 'up' CHECK (state IN ('up', 'down')))";
@@ -84,7 +89,7 @@ fn change_beside_a_cut_off_writer(fleet: &TestFleet, bulk: u64) {
     node.write("INSERT INTO t (id, state) VALUES (4, NULL)").ok();
     write_much(&apart, 10_000, bulk);
     write_much(&node, 20_000, bulk);
-    await_dropped_pushes(fleet);
+    before_heal(fleet);
     fleet.kill("n1").and_then(|_| fleet.start("n1")).and_then(|_| fleet.heal()).unwrap();
     fleet.converge();
     let rows = json!([

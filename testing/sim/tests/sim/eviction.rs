@@ -214,3 +214,57 @@ fn members_that_a_refusal_has_stopped_give_up_their_state_only_if_the_fleet_has_
         });
     }
 }
+
+/// Each goes back with a new run, and then waits for n2 to recover its votes.
+#[test]
+#[should_panic(expected = "the majority cannot decide")]
+fn known_issue_a_majority_that_goes_back_to_its_side_of_a_fork_cannot_decide() {
+    play(4, |world| {
+        world.settings.handshakes_hide_forks = true;
+        evict(world, 3)?;
+        world.destroy(3);
+        world.run(20 * SECOND)?;
+        let members = [0, 1].map(|host| world.disk(host).member);
+        crate::orders::fork_off(world, 2)?;
+        world.must_change_schema(0)?;
+        world.heal();
+        world.until("refused", |world| !world.answers(0) && !world.answers(1))?;
+        world.issue_ticket()?;
+        world.until("back", |world| world.answers(0) && world.answers(1))?;
+        world.run(60 * SECOND)?;
+        let request = world.change_schema(0);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))), "the majority cannot decide");
+        members.into_iter().for_each(|member| world.overrule(2, member));
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the evicted node answers again")]
+fn known_issue_a_member_that_is_refused_and_then_evicted_answers_when_the_fork_shows() {
+    play(6, |world| {
+        world.settings.handshakes_hide_forks = true;
+        evict(world, 5)?;
+        world.destroy(5);
+        world.run(20 * SECOND)?;
+        crate::orders::fork_off(world, 4)?;
+        world.must_change_schema(0)?;
+        world.heal();
+        world.network.cut([1, 2, 3].into(), [4].into(), true);
+        world.until("refused", |world| !world.answers(0))?;
+        let request = world.evict(1, world.disk(0).member);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        world.run(30 * SECOND)?;
+        // Only the other side is left to make the ticket.
+        (1..4).for_each(|host| world.kill(host));
+        world.issue_ticket()?;
+        world.run(60 * SECOND)?;
+        assert!(!world.answers(0), "the evicted node answers again");
+        world.destroy(0);
+        (1..4).for_each(|host| world.boot(host));
+        world.heal();
+        world.until("met", |world| (1..5).all(|host| world.knows_of_a_fork(host)))?;
+        (1..4).for_each(|host| world.overrule(4, world.disk(host).member));
+        Ok(())
+    });
+}

@@ -348,8 +348,8 @@ fn a_rebuild_tells_of_unsent_writes_that_neither_the_tables_nor_the_log_still_ha
     assert!(is_told && warns, "the loss is silent: {warns}, {}", retry.body);
 }
 
-#[test]
-fn a_plain_replay_skips_an_insert_that_had_lost_to_a_stranded_delete() {
+/// n3 deletes row 1 and the fleet row 2, both unseen by n4's `insert`. n3 then replays once.
+fn with_a_replay_of_a_lost_insert(insert: &str) -> TestFleet {
     let fleet = TestFleet::up(5, 1);
     let (deleter, inserter) = (fleet.n(3), fleet.n(4));
     crate::members::await_voters(&fleet, 5);
@@ -358,9 +358,9 @@ fn a_plain_replay_skips_an_insert_that_had_lost_to_a_stranded_delete() {
     deleter.write("INSERT INTO items VALUES (1, 'old')").ok();
     deleter.write("DELETE FROM items").ok();
     fleet.stop("n3").and_then(|_| fleet.start("n4")).unwrap();
-    let token = inserter.write("INSERT INTO items VALUES (1, 'stale')").token();
+    let token = inserter.write(insert).token();
     fleet.start("n3").unwrap();
-    assert_eq!(deleter.rows_after(&token, "SELECT * FROM items"), json!([]));
+    assert_eq!(deleter.rows_after(&token, "SELECT * FROM items WHERE id = 1"), json!([]));
     for name in ["n3", "n4"] {
         let retire = format!("/v1/members/{name}/retire");
         eventually("it is retired", || fleet.n(0).post(&retire, "").status == 200);
@@ -372,7 +372,21 @@ fn a_plain_replay_skips_an_insert_that_had_lost_to_a_stranded_delete() {
     eventually("its writes are stranded", || deleter.status()["stranded"] == 3);
     eventually("it replays", || deleter.post("/v1/stranded/replay", "").status == 200);
     assert_eq!(deleter.count(), 0);
-    assert_eq!(deleter.status()["stranded"], 0);
+    fleet
+}
+
+#[test]
+fn a_plain_replay_skips_an_insert_that_had_lost_to_a_stranded_delete() {
+    let fleet = with_a_replay_of_a_lost_insert("INSERT INTO items VALUES (1, 'stale')");
+    assert_eq!(fleet.n(3).status()["stranded"], 0);
+}
+
+#[test]
+fn a_second_replay_refuses_an_insert_that_had_lost_to_a_delete_of_the_first() {
+    // Row 2 holds the transaction back from the first replay, which takes the delete off the list.
+    let fleet = with_a_replay_of_a_lost_insert("INSERT INTO items VALUES (1, 'stale'), (2, 0)");
+    assert_skipped(&fleet.n(3), false, "deleted by another stranded transaction");
+    assert_eq!(fleet.n(3).count(), 0);
 }
 
 /// Stops n2, and changes the first letter of each such text in its file.

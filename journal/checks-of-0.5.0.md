@@ -57,6 +57,7 @@ These were seen once, or came from reading.
 | A key of 60 MB; a large subscription under load | The key spread, and one small write waited 1.8 s. A subscription to 300,000 rows began in 1.7 s |
 | A staged copy fills a small disk | [Fixed in part](bugs/staged_copy_fills_small_disk.md) |
 | A full Btrfs wedges a node | No wedge or loss in six fills. In three, the node answered no reads until there was room |
+| Directories and backups of 0.1.0 to 0.4.0 | Each opened whole on bf15693c, after a stop and after a kill. But [views from 0.2.0 changed their rows](bugs/upgrade_changes_rows_of_old_view.md), which is fixed |
 | The other hangs in [the list of suspects](bugs/suspected.md) | Not staged |
 
 ## Tests that had been eased
@@ -154,6 +155,15 @@ Ten of the 5,953 beyond the model failed:
 On 1568fe9b, 2,300 more seeds ran, and all 1,569 inside the model passed. One beyond it failed, as it did before that commit, and is not traced: in 2117000027 a member was retired though nobody had asked.
 
 On ebdfeb62, 8,250 new seeds ran. 7130000042 failed inside the model: [a retirement needed force, though disks had only moved](bugs/late_admission_strands_a_moved_disk.md). Beyond the model, 7130000601 made the simulator itself panic. The one disk that it must keep had moved into a machine where a fault was still armed to destroy another. Both are fixed.
+
+On 00d83555, which has the last change to the protocol, 20,000 new seeds ran, and 5,711 of them decreed a move. 0.4.0 ran the first 5,000 of the same seeds, with its own simulator.
+
+| | Failed inside the model | Failed beyond it |
+|---|---|---|
+| 00d83555 | One of 14,516: 7150010804 | Five of 5,484: 2150020415, 4150000245, 5150000107, 5150000160 and 5150010107. None is traced |
+| 0.4.0 | One of 3,622: 2150000027 | Two of 1,378: 4150000245 and 5150000107 |
+
+7150010804 fails through a mistake in the check, which is still there. Two of three voters boot, and go on without a write that only the third ever held. The check overlooks one of those boots, because that disk has moved and still speaks under its former id.
 
 The test against plain SQLite passed 10,100 new seeds: 1,000 at first, 6,900 on 260fdf29 and 2,200 on ca072e17.
 

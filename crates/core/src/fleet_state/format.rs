@@ -12,7 +12,7 @@ use crate::ids::{MemberId, OriginId};
 
 /// The newest format of transactions and messages that this program understands.
 /// Format 1 is that of version 0.1.0.
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
 
 impl FleetState {
     /// The newest format that members may write; zero in an empty fleet state.
@@ -34,6 +34,11 @@ impl FleetState {
     /// Whether members may use what format 5 added.
     pub fn has_format_5(&self) -> bool {
         self.format() >= 5
+    }
+
+    /// Whether members may use what format 6 added.
+    pub fn has_format_6(&self) -> bool {
+        self.format() >= 6
     }
 
     /// Whether this program, running as `origin`, has yet to say that it understands a newer format.
@@ -71,6 +76,15 @@ impl FleetState {
     }
 }
 
+/// What format 6 added to all that follows from the decrees. It must stay at its default until then.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct DecreedSince6 {}
+
+/// What format 6 added that follows from other transactions. It must stay at its default until then.
+/// `FleetState::merged` must merge each field.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct HeldSince6 {}
+
 /// The fields that a fleet state has in every format.
 struct Common<L>(L);
 
@@ -92,7 +106,8 @@ impl Serialize for FleetState {
         let mut parts = serializer.serialize_tuple(
             1 + usize::from(self.has_landmarks())
                 + 4 * usize::from(self.has_format_4())
-                + 3 * usize::from(self.has_format_5()),
+                + 3 * usize::from(self.has_format_5())
+                + usize::from(self.has_format_6()),
         )?;
         parts.serialize_element(&Common(self))?;
         if self.has_landmarks() {
@@ -109,13 +124,16 @@ impl Serialize for FleetState {
             parts.serialize_element(&self.resigning_runs())?;
             parts.serialize_element(&(&self.decreed.forced_before, &self.decreed.forced_out))?;
         }
+        if self.has_format_6() {
+            parts.serialize_element(&(&self.decreed.since_6, &self.since_6))?;
+        }
         parts.end()
     }
 }
 
 impl<'de> Deserialize<'de> for FleetState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(9, Parts)
+        deserializer.deserialize_tuple(10, Parts)
     }
 }
 
@@ -153,6 +171,11 @@ impl<'de> Visitor<'de> for Parts {
                 parts.next_element().ok().flatten().unwrap_or_default();
             fleet_state.set_resigning_runs(parts.next_element().ok().flatten().unwrap_or_default());
             (fleet_state.decreed.forced_before, fleet_state.decreed.forced_out) =
+                parts.next_element().ok().flatten().unwrap_or_default();
+        }
+        if fleet_state.has_format_6() {
+            // Likewise.
+            (fleet_state.decreed.since_6, fleet_state.since_6) =
                 parts.next_element().ok().flatten().unwrap_or_default();
         }
         Ok(fleet_state)

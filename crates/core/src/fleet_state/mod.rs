@@ -36,6 +36,7 @@ pub use self::base::Base;
 pub use self::eviction::{AllowList, Distrust, HeldTicket, MAX_TICKETS};
 use self::eviction::{Evictions, Keys};
 pub use self::format::FORMAT;
+use self::format::{DecreedSince6, HeldSince6};
 pub use self::install::Install;
 use self::landmarks::Landmarks;
 pub use self::landmarks::{Line, Side};
@@ -166,6 +167,9 @@ struct Decreed {
     /// forced decree's number, and the time at which it is forgotten. Encoded likewise.
     #[serde(skip)]
     forced_out: BTreeMap<Address, (u64, Micros)>,
+    /// Encoded likewise.
+    #[serde(skip)]
+    since_6: DecreedSince6,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -187,6 +191,9 @@ pub struct FleetState {
     /// Encoded likewise.
     #[serde(skip)]
     notices: Notices,
+    /// Encoded likewise.
+    #[serde(skip)]
+    since_6: HeldSince6,
 }
 
 /// Whether a transaction can be applied now.

@@ -60,6 +60,7 @@ impl From<ReleasedFleetState> for FleetState {
         Self {
             keys: BTreeMap::new(),
             notices: BTreeMap::new(),
+            since_6: Default::default(),
             fleet: old.fleet,
             origins: old
                 .origins

@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use meshrow_client::api::{ChangeKind, FeedLine};
 use meshrow_client::{Changes, FeedEvent, Transaction};
 
@@ -34,11 +34,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     args.target.run(async |client| {
         let changes = args.table.iter().fold(client.changes(), Changes::table);
         let (changes, mut cursor) = (args.from.iter().fold(changes, Changes::from), None);
+        let (limit, mut last_cause) = (args.timeout.unwrap_or(Duration::MAX), None);
+        let following = follow(changes, args.json, &mut cursor, &mut last_cause);
         let outcome = tokio::select! {
-            outcome = follow(changes, args.json, &mut cursor) => outcome,
-            _ = tokio::signal::ctrl_c() => Ok(()),
-            () = tokio::time::sleep(args.timeout.unwrap_or(Duration::MAX)) => Ok(()),
+            outcome = tokio::time::timeout(limit, following) => outcome,
+            _ = tokio::signal::ctrl_c() => Ok(Ok(())),
         };
+        let outcome = outcome.unwrap_or_else(|_| {
+            ensure!(cursor.is_some(), "the time ran out before the node sent a cursor");
+            ensure!(last_cause.is_none(), "the time ran out while reconnecting");
+            Ok(())
+        });
         if let Some(cursor) = cursor.filter(|_| !args.json) {
             remark(format!("to go on from here: --from {cursor}"));
         }
@@ -50,12 +56,13 @@ async fn follow(
     mut changes: Changes,
     json: bool,
     cursor: &mut Option<String>,
+    last_cause: &mut Option<String>,
 ) -> anyhow::Result<()> {
     #[derive(serde::Serialize)]
     struct Whole {
         transaction: Transaction,
     }
-    let (mut out, mut last_cause) = (BufWriter::new(io::stdout()), None);
+    let mut out = BufWriter::new(io::stdout());
     loop {
         match changes.next().await? {
             FeedEvent::Transaction(transaction) if json => {
@@ -74,7 +81,7 @@ async fn follow(
                     put_json(&mut out, &FeedLine::Resume { from: from.clone(), after })?;
                 }
                 out.flush()?;
-                (*cursor, last_cause) = (Some(from), None);
+                (*cursor, *last_cause) = (Some(from), None);
             }
             FeedEvent::Gap(gap) => {
                 if json {

@@ -57,7 +57,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
         };
         let limit = args.flags.timeout.unwrap_or(std::time::Duration::MAX);
-        tokio::time::timeout(limit, watching).await.unwrap_or(Ok(()))
+        let outcome = tokio::time::timeout(limit, watching).await;
+        outcome.unwrap_or_else(|_| {
+            anyhow::ensure!(started, "the time ran out before the node sent a result");
+            anyhow::ensure!(last_cause.is_none(), "the time ran out while reconnecting");
+            Ok(())
+        })
     })
 }
 

@@ -6,6 +6,6 @@
 
 **Cause.** Both plan the stored text as new DDL, which converts its constants. [The upgrade does not](upgrade_changes_rows_of_old_view.md).
 
-**Still open.** No fix has been tried. The text alone does not say whether its author wants the old meaning or the new one. Create the view again with a condition that says what you mean.
+**Fix.** The text alone does not say whether its author wants the old meaning or the new one. So `schema apply` leaves the view's own text alone, and refuses a file that would make it again. `import` needs `--convert`. Dumps need no mark, since a view that has been converted does not change when it is converted again.
 
-**Test.** `known_issue_that_applying_an_old_views_own_text_changes_its_rows`. It does not run an import.
+**Tests.** `applying_an_old_views_own_text_keeps_its_rows_or_is_refused` and `a_view_changes_its_rows_only_with_convert`.

@@ -12,8 +12,8 @@
 
 **Failed attempt.** We first refused values in quotes too. An independent test, run by a model, showed that this refused sound `raw-csv` exports, which are the documented way to move a table.
 
-**A formula in quotes.** Both formats quote text that has a comma or a quote, so `csv` printed for `@a,b` what `raw-csv` prints for `'@a,b`. No other mark would help, since `raw-csv` can print any text. So `csv` now ends such a row with CR LF, which CSV allows, and `import` refuses it if the header ends with LF alone. A loader that wants one kind of line ending, such as PostgreSQL's `COPY`, refuses it too. A file from an earlier release, or one whose line endings were converted, cannot be told from `raw-csv`, and is taken as written.
+**A formula in quotes.** Both formats quote text that has a comma or a quote, so `csv` printed for `@a,b` what `raw-csv` prints for `'@a,b`. No other mark would help, since `raw-csv` can print any text. In 0.5.0 `csv` ended such a row with CR LF, but a file from an earlier release, or one whose line endings were converted, was still taken as written. So `import` now refuses that field [until it is told what wrote the file](../two-readings.md).
 
 **Another case,** found by reading. A blob in a column of numbers made `import` take the file for another program's, and keep every `'`. It now knows both spellings of a blob there.
 
-**Tests.** `csv_for_spreadsheets_comes_back_the_same_or_is_refused`, `a_formula_in_quotes_keeps_its_mark_only_on_request` and `a_blob_among_numbers_does_not_hide_a_marked_formula`. They ask for a refusal, where the known issues' tests that they replace asked for the formula to come back. `known_issue_that_a_formula_in_quotes_keeps_its_mark_if_an_earlier_release_exported_it` shows what remains.
+**Tests.** `csv_for_spreadsheets_comes_back_the_same_or_is_refused`, `a_formula_in_quotes_keeps_its_mark_only_on_request` and `a_blob_among_numbers_does_not_hide_a_marked_formula`. They ask for a refusal, where the known issues' tests that they replace asked for the formula to come back.

@@ -13,9 +13,9 @@ use crate::terminal::{Out, remark};
 const MEASURED_ROWS: usize = 1000;
 /// A wider cell pushes the rest of its own line to the right, and no other.
 const MAX_COLUMN_WIDTH: usize = 80;
-/// Ends a row of CSV that has a marked formula in quotes. `raw-csv` prints the same field for text
-/// that really starts with a `'`, so only the row's end can tell them apart.
-const MARKED_END: &str = "\r\n";
+/// Ends the JSON of some rows. By this white space, which no other program prints, `import` knows
+/// that a list of numbers is a blob.
+pub const EXPORT_END: &str = " \t]";
 
 #[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
 pub enum Format {
@@ -95,9 +95,8 @@ impl<W: Write> Printer<W> {
         rows.into_iter().try_for_each(|cells| self.row(cells))?;
         match self.format {
             Format::Table if self.count < MEASURED_ROWS => self.release_table()?,
-            // By this space, `import` tells one row of ours from any program's compact JSON.
-            Format::Json if self.count == 1 => writeln!(self.out, " ]")?,
-            Format::Json => writeln!(self.out, "{}]", if self.count == 0 { "[" } else { "" })?,
+            Format::Json if self.count == 0 => writeln!(self.out, "[]")?,
+            Format::Json => writeln!(self.out, "{EXPORT_END}")?,
             _ => {}
         }
         self.out.flush()?;
@@ -142,14 +141,10 @@ impl<W: Write> Printer<W> {
     }
 
     fn csv_line(&mut self, cells: &[Cell]) -> io::Result<()> {
-        let mut end = "\n";
         let mut plain = |cell: &Value| match cell {
             Value::Null => String::new(),
             Value::Text(text) if self.format == Format::Csv && is_formula(text) => {
                 self.has_marked = true;
-                if self.count > 0 && breaks_csv(text) {
-                    end = MARKED_END;
-                }
                 csv_text(&format!("'{text}"), breaks_csv)
             }
             Value::Text(text) => csv_text(text, needs_quotes),
@@ -164,7 +159,7 @@ impl<W: Write> Printer<W> {
             Cell::NotUtf8(text) => text.to_csv(),
         };
         let line = cells.iter().map(field).collect::<Vec<_>>().join(",");
-        write!(self.out, "{line}{end}")
+        writeln!(self.out, "{line}")
     }
 
     fn json_object(&mut self, cells: &[Cell]) -> io::Result<()> {
@@ -216,6 +211,7 @@ fn breaks_csv(text: &str) -> bool {
 /// Quotes also tell text from a number, a blob, NULL or a marked formula that is spelt alike.
 pub fn needs_quotes(text: &str) -> bool {
     breaks_csv(text)
+        || text == r"\N"
         || as_number(text).is_some()
         || text.trim_ascii().parse().is_ok_and(f64::is_infinite)
         || text.strip_prefix('\'').is_some_and(is_formula)
@@ -223,17 +219,10 @@ pub fn needs_quotes(text: &str) -> bool {
         || [r"\x", "x'", "X'"].iter().any(|start| text.starts_with(start))
 }
 
-/// Whether a row has the [`MARKED_END`], and the header does not.
-pub fn has_quoted_marks(csv: &str) -> bool {
-    let unquoted = csv.split('"').step_by(2).flat_map(|it| it.split_inclusive('\n'));
-    let mut ends = unquoted.filter(|it| it.ends_with('\n')).map(|it| it.ends_with(MARKED_END));
-    ends.next() == Some(false) && ends.any(|is_marked| is_marked)
-}
-
 /// The text for which `--format csv` prints this field, if it marks that as no formula.
-pub fn unmarked(field: &CsvField, has_quoted_marks: bool) -> Option<&str> {
+pub fn unmarked(field: &CsvField) -> Option<&str> {
     let text = field.text.strip_prefix('\'')?;
-    (is_formula(text) && (has_quoted_marks || !field.is_quoted)).then_some(text)
+    (is_formula(text) && field.is_quoted == breaks_csv(&field.text)).then_some(text)
 }
 
 /// The number that is printed just so.

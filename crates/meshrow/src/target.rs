@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use meshrow_client::api::DEFAULT_URL;
 use meshrow_client::{Client, Params, Statement};
+use meshrow_node::decode_text;
 use tempfile::TempDir;
 use tokio::runtime::Builder;
 
@@ -121,17 +122,6 @@ pub fn read_text(path: &Path) -> anyhow::Result<String> {
     };
     let text = read.map_err(Into::into).and_then(|_| decode_text(bytes));
     text.with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// It heeds a byte order mark, as in the UTF-16 that PowerShell and Excel save.
-pub fn decode_text(bytes: Vec<u8>) -> anyhow::Result<String> {
-    let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(&bytes);
-    if has_errors {
-        let before = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or_default();
-        let line = 1 + before.matches('\n').count();
-        anyhow::bail!("line {line} is not {}. Save the file as UTF-8", encoding.name());
-    }
-    Ok(text.into_owned())
 }
 
 fn parse_params(json: &str) -> Result<Params, serde_json::Error> {

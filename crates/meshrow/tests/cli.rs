@@ -114,7 +114,7 @@ fn text_in_csv_is_no_formula_to_a_spreadsheet() {
     let shell = Shell::with_nodes(1);
     let sql = r#"VALUES ('=1+1'), (' @SUM(A1)'), ('-2+3'), ('+f("a")'), ('a;=1'), ('-5'), (-5)"#;
     let sql = format!(r#"SELECT column1 AS "=name" FROM ({sql})"#);
-    let marked = "'=name\n'=1+1\n' @SUM(A1)\n'-2+3\n\"'+f(\"\"a\"\")\"\r\n\"a;=1\"\n\"-5\"\n-5\n";
+    let marked = "'=name\n'=1+1\n' @SUM(A1)\n'-2+3\n\"'+f(\"\"a\"\")\"\n\"a;=1\"\n\"-5\"\n-5\n";
     assert_eq!(shell.run(&["query", "-f", "csv", &sql]).ok(), marked);
     let raw = marked.replace(['\'', '\r'], "");
     assert_eq!(shell.run(&["query", "-f", "raw-csv", &sql]).ok(), raw);
@@ -194,6 +194,18 @@ fn exec_drops_no_words_and_no_flags() {
         .run(&["exec", "--after", unseen, "--timeout", "0.2", "DROP TABLE notes"])
         .fails_with("did not reach");
     shell.run(&["exec", &format!("BEGIN IMMEDIATE TRANSACTION; {insert}; END TRANSACTION")]).ok();
+}
+
+#[test]
+fn a_stream_that_times_out_before_it_starts_has_failed() {
+    let shell = Shell::with_nodes(1);
+    let unseen = "9c07fc8c7d4859d1-7f451c2b5c275";
+    shell
+        .run(&["watch", "--after", unseen, "--timeout", "0.5", "SELECT 1"])
+        .fails_with("time ran out");
+    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = mute.local_addr().unwrap().to_string();
+    meshrow(&url, &["changes", "--timeout", "0.5"], "").fails_with("time ran out");
 }
 
 #[test]

@@ -52,6 +52,7 @@ pub use requests::RequestKind;
 pub use restore::restore_as_new_fleet;
 pub use run::{init, init_from_existing, restore, run};
 pub use seeds::Seed;
+pub use text_file::decode_text;
 pub use threads::{block_in_place, bring_along};
 pub use tokens::User;
 pub use vitals::{Vital, exit_when_a_part_dies};

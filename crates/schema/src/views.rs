@@ -3,7 +3,9 @@
 use crate::error::refuse;
 use crate::lexer::tokenize;
 use crate::normalise::bind::{Binder, Binding, NO_CONDITION};
+use crate::normalise::ddl;
 use crate::scratch::Scratch;
+use crate::syntax::canonical;
 use crate::{Catalog, Error, View, oldest};
 
 /// What every view gets. Its `*` and the names of its results stay as SQLite treats them. An
@@ -44,6 +46,17 @@ fn read_by(catalog: &Catalog, view: &str) -> Catalog {
 }
 
 impl View {
+    /// Whether creating it would convert more than its clocks, and so could change the rows that this
+    /// text gives. That holds for some views of 0.2.0, and of other programs' files.
+    pub fn is_unconverted(&self, catalog: &Catalog) -> bool {
+        let forms = ddl::view(catalog, &self.sql)
+            .ok()
+            .zip(ddl::view_with_portable_clocks(catalog, &self.sql));
+        forms.is_some_and(|(all, clocks)| {
+            canonical(&tokenize(&all)) != canonical(&tokenize(&clocks))
+        })
+    }
+
     /// Whether SQLite reads one of its `WITH` queries where PostgreSQL would read a table or a view.
     pub fn hides_a_table(&self, catalog: &Catalog) -> Result<bool, Error> {
         let has_with = tokenize(&self.sql).iter().any(|it| it.is("WITH"));

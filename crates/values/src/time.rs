@@ -154,7 +154,8 @@ struct Written {
 
 impl Written {
     fn read(text: &str) -> Option<Self> {
-        let mut fields = text.splitn(3, '-');
+        let separator = text.chars().nth(4).filter(|it| matches!(it, '-' | '/' | '.'))?;
+        let mut fields = text.splitn(3, separator);
         let (year, month, rest) = (fields.next()?, fields.next()?, fields.next()?);
         let (day, rest) = rest.split_at(rest.bytes().take_while(u8::is_ascii_digit).count());
         let date = (number(year, 4, 4)?, number(month, 1, 2)?, number(day, 1, 2)?);

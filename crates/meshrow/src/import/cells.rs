@@ -7,8 +7,9 @@ use anyhow::{Result, anyhow, ensure};
 use meshrow_client::api::Value;
 use meshrow_pg::{CsvField, column_type};
 use meshrow_schema::{Affinity, Column, Table};
-use meshrow_values::{Type, Zone, is_regular};
+use meshrow_values::{MAX_DIMENSIONS, Type, Zone, is_regular};
 use rusqlite::Connection;
+use serde_json::value::RawValue;
 
 use super::changes::show;
 use crate::cell::{Cell, NotUtf8};
@@ -18,17 +19,28 @@ use crate::terminal::remark;
 /// A shorter list of small numbers may be SQLite's binary JSON by chance: `[12]` is that of `{}`.
 const PLAIN_DOCUMENT_BYTES: usize = 8;
 
+/// What wrote a file.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Writer {
+    /// meshrow query, with --format json or raw-csv
+    Query,
+    /// COPY in its text format, where \N is NULL and a backslash begins an escape
+    Copy,
+    /// Any other program. Lists are lists, and backslashes and apostrophes are text
+    Other,
+}
+
 /// What a file as a whole says about its values.
 #[derive(Clone, Copy, Default)]
 pub struct Style {
-    /// `meshrow query` could have printed it.
-    pub is_export: bool,
+    /// Known by the user's word, or by the file's mark.
+    pub writer: Option<Writer>,
+    /// The writer is unknown, and could be `meshrow query`.
+    pub may_be_export: bool,
     /// Its header has no quotes, so those of a value say that it is text.
     pub quotes_only_text: bool,
     /// Tabs separate its values. Many such files have no quoting at all.
     pub has_tabs: bool,
-    /// Its rows end as those of `--format csv` do if a marked formula is in quotes.
-    pub has_quoted_marks: bool,
 }
 
 pub struct Cells<'t> {
@@ -39,8 +51,6 @@ pub struct Cells<'t> {
     is_held: bool,
     /// The user has passed `--convert`.
     converts: bool,
-    /// The file gives it a list of bytes that is plainly binary JSON.
-    has_binary_json: bool,
     has_remarked: bool,
 }
 
@@ -53,7 +63,6 @@ impl<'t> Cells<'t> {
             affinity: table.affinity(column),
             is_held: table.regular_columns().iter().any(|it| it.0.id == column.id),
             converts,
-            has_binary_json: false,
             has_remarked: false,
         }
     }
@@ -74,6 +83,10 @@ impl<'t> Cells<'t> {
     }
 
     pub fn of_csv(&mut self, field: &CsvField, style: Style) -> Result<Cell> {
+        if style.writer == Some(Writer::Copy) {
+            let bytes = blob(&field.text).filter(|_| self.kind == Some(Type::Bytes));
+            return bytes.unwrap_or_else(|| self.of_csv_text(&field.text)).map(Cell::Plain);
+        }
         match NotUtf8::of_csv(&field.text).filter(|_| !field.is_quoted) {
             Some(text) => Ok(Cell::NotUtf8(text)),
             None => self.plain_of_csv(field, style).map(Cell::Plain),
@@ -82,11 +95,12 @@ impl<'t> Cells<'t> {
 
     fn plain_of_csv(&mut self, field: &CsvField, style: Style) -> Result<Value> {
         let (text, is_text) = (field.text.as_str(), field.is_quoted && style.quotes_only_text);
+        let is_export = style.may_be_export || style.writer == Some(Writer::Query);
         let is_plain = self.kind.is_none_or(|kind| kind == Type::Text);
         if let Some(kind) = self.kind.filter(|it| it.is_number() || it.has_one_form())
             && text.trim_ascii().is_empty()
         {
-            if !style.is_export || self.converts || !kind.is_number() {
+            if !is_export || self.converts || !kind.is_number() {
                 return Ok(Value::Null);
             }
             self.remark_once("Keeping empty text, which --convert would make NULL");
@@ -96,22 +110,22 @@ impl<'t> Cells<'t> {
             let advice = "If the quotes are part of the value, save the file as CSV";
             return self.doubt(&format!("\"{text}\"").into(), text.into(), advice);
         }
-        let may_have_marks = style.is_export || style.has_quoted_marks;
-        if let Some(meant) = unmarked(field, style.has_quoted_marks).filter(|_| may_have_marks) {
-            let advice = "If the ' only guards a spreadsheet, export with --format raw-csv";
+        if let Some(meant) = unmarked(field).filter(|_| style.may_be_export) {
+            let advice = "If the ' only guards a spreadsheet, export with --format raw-csv, and \
+                          import that with --written-by query";
             return self.doubt(&meant.into(), self.of_text(text)?, advice);
         }
         match (blob(text), self.kind) {
-            (Some(bytes), Some(Type::Bytes)) if is_text && style.is_export => {
+            (Some(bytes), Some(Type::Bytes)) if is_text && is_export => {
                 self.doubt(&text.into(), bytes?, "If it is text, import it from JSON")
             }
             (Some(bytes), Some(Type::Bytes)) => bytes,
-            (Some(Ok(bytes)), Some(Type::Text)) if style.is_export && !is_text => {
+            (Some(Ok(bytes)), Some(Type::Text)) if is_export && !is_text => {
                 self.doubt(&text.into(), bytes, "If it is text, put it in quotes")
             }
             (Some(Ok(bytes)), kind) if kind != Some(Type::Text) && !field.is_quoted => Ok(bytes),
             _ => {
-                let value = self.of_text(text)?;
+                let value = self.of_csv_text(text)?;
                 if is_text && matches!(value, Value::Real(real) if real.is_infinite()) {
                     return self.doubt(&text.into(), value, "If it is text, import it from JSON");
                 }
@@ -119,17 +133,6 @@ impl<'t> Cells<'t> {
                 Ok(as_number(text).filter(|_| is_open && !is_text).unwrap_or(value))
             }
         }
-    }
-
-    /// Looks at a value before any is [read](Self::of_json).
-    pub fn preview_json(&mut self, raw: &str, conn: &Connection) -> Result<()> {
-        if self.kind == Some(Type::Json)
-            && !self.has_binary_json
-            && let Some(bytes) = byte_list(raw).filter(|it| it.len() >= PLAIN_DOCUMENT_BYTES)
-        {
-            self.has_binary_json = is_binary_json(&bytes, conn)?;
-        }
-        Ok(())
     }
 
     pub fn of_json(&mut self, raw: &str, style: Style, conn: &Connection) -> Result<Cell> {
@@ -141,26 +144,53 @@ impl<'t> Cells<'t> {
 
     /// An export's value is read as a parameter over HTTP is. Any other is held to its column's type.
     fn plain_of_json(&mut self, raw: &str, style: Style, conn: &Connection) -> Result<Value> {
-        if let Some(bytes) = byte_list(raw) {
-            let advice = "If it is a blob, move it with meshrow dump";
-            return match self.kind {
-                Some(Type::Json) if style.is_export || self.has_binary_json => {
-                    match is_binary_json(&bytes, conn)? {
-                        true => Ok(bytes.into()),
-                        false if style.is_export => self.doubt(&bytes.into(), raw.into(), advice),
-                        false => Ok(raw.into()),
-                    }
-                }
-                kind if style.is_export || kind == Some(Type::Bytes) => Ok(bytes.into()),
-                None => {
-                    self.doubt(&raw.into(), bytes.into(), "If it is a list, put it in a string")
-                }
-                Some(_) => self.of_text(raw),
+        let (bytes, is_json) = (byte_list(raw), self.kind == Some(Type::Json));
+        let is_document = match &bytes {
+            Some(bytes) if is_json => is_binary_json(bytes, conn)?,
+            _ => false,
+        };
+        if style.writer == Some(Writer::Query) {
+            return match bytes {
+                Some(bytes) if is_json && !is_document => self.doubt(
+                    &bytes.into(),
+                    raw.into(),
+                    "If it is a blob, move it with meshrow dump",
+                ),
+                _ => Ok(serde_json::from_str(raw)?),
             };
         }
+        const ADVICE: &str =
+            "Pass --written-by query if meshrow query printed the file, or else --written-by other";
+        match (bytes, self.kind) {
+            (Some(bytes), Some(Type::Bytes)) => Ok(bytes.into()),
+            (Some(_), None) if style.writer.is_some() => Ok(raw.into()),
+            (Some(bytes), None) => self.doubt(&raw.into(), bytes.into(), ADVICE),
+            (Some(bytes), Some(kind)) if kind.element().is_none() => {
+                let is_long = style.writer.is_none() && bytes.len() >= PLAIN_DOCUMENT_BYTES;
+                let may_be_blob = match is_json {
+                    true => is_document && (style.may_be_export || is_long),
+                    false => style.may_be_export,
+                };
+                let list = self.of_text(raw)?;
+                if may_be_blob { self.doubt(&bytes.into(), list, ADVICE) } else { Ok(list) }
+            }
+            _ => match self.of_json_value(raw)? {
+                value @ (Value::Blob(_) | Value::Real(f64::INFINITY | f64::NEG_INFINITY))
+                    if style.may_be_export && raw.starts_with('"') =>
+                {
+                    self.doubt(&serde_json::from_str(raw)?, value, ADVICE)
+                }
+                value => Ok(value),
+            },
+        }
+    }
+
+    fn of_json_value(&mut self, raw: &str) -> Result<Value> {
         match (raw.as_bytes()[0], self.kind) {
             (b'n', _) => Ok(Value::Null),
-            _ if style.is_export => Ok(serde_json::from_str(raw)?),
+            (b'[', Some(Type::Array(element))) => {
+                parse(&array_literal(raw, *element, 1)?, Type::Array(element))
+            }
             (b'"', kind) => {
                 let text: String = serde_json::from_str(raw)?;
                 let bytes = blob(&text).filter(|_| kind == Some(Type::Bytes));
@@ -175,6 +205,18 @@ impl<'t> Cells<'t> {
             (b't' | b'f', Some(kind)) if kind.is_number() => Ok(serde_json::from_str(raw)?),
             _ => self.of_text(raw),
         }
+    }
+
+    /// A spreadsheet may write a thousand as `1.000`.
+    fn of_csv_text(&self, text: &str) -> Result<Value> {
+        let parts = text.trim_ascii().trim_start_matches('-').split_once('.');
+        let is_grouped =
+            parts.is_some_and(|(head, tail)| tail == "000" && head.len() <= 3 && head != "0");
+        ensure!(
+            !is_grouped || !self.kind.is_some_and(Type::is_integer),
+            "the point in \"{text}\" may separate thousands. Write the number without one"
+        );
+        self.of_text(text)
     }
 
     /// Refuses text that is not of the column's type.
@@ -192,6 +234,8 @@ impl<'t> Cells<'t> {
         if text == "-0.0" && (kind.is_number() || kind == Type::Bool) {
             return Ok(Value::Real(-0.0));
         }
+        let whole = kind.is_integer().then(|| without_fraction(text)).flatten();
+        let text = whole.as_deref().unwrap_or(text);
         let value = parse(text, kind)?;
         let is_same = kind == Type::Bool || kind.is_number() && is_same_number(text, &value);
         Ok(if is_same { value } else { text.into() })
@@ -217,6 +261,35 @@ impl<'t> Cells<'t> {
 
 fn parse(text: &str, kind: Type) -> Result<Value> {
     meshrow_values::parse(text, kind, &Zone::default()).map_err(|error| anyhow!(error.message))
+}
+
+/// The digits of a whole number that was written as a real, such as `1200.0` or `1.2e3`. From twelve
+/// digits on, an exponent means that a spreadsheet has rounded it.
+fn without_fraction(text: &str) -> Option<String> {
+    let text = text.trim_ascii();
+    if text.contains(['e', 'E']) {
+        let real = text.parse().ok().filter(|it: &f64| it.fract() == 0.0 && it.abs() < 1e11)?;
+        return is_same_number(text, &Value::Real(real)).then(|| format!("{real:.0}"));
+    }
+    let (whole, fraction) = text.split_once('.')?;
+    fraction.bytes().all(|it| it == b'0').then(|| whole.to_owned())
+}
+
+/// A JSON list, spelt as an array is for PostgreSQL.
+fn array_literal(raw: &str, element: Type, depth: usize) -> Result<String> {
+    ensure!(depth <= MAX_DIMENSIONS, "an array has at most {MAX_DIMENSIONS} dimensions");
+    let spell = |item: &RawValue| {
+        let text = match item.get().as_bytes()[0] {
+            b'n' => return Ok("NULL".to_owned()),
+            _ if element.is_json() => item.get().to_owned(),
+            b'[' => return array_literal(item.get(), element, depth + 1),
+            b'"' => serde_json::from_str(item.get())?,
+            _ => item.get().to_owned(),
+        };
+        Ok(format!("\"{}\"", text.replace('\\', r"\\").replace('"', "\\\"")))
+    };
+    let items = serde_json::from_str::<Vec<&RawValue>>(raw)?.into_iter().map(spell);
+    Ok(format!("{{{}}}", items.collect::<Result<Vec<_>>>()?.join(",")))
 }
 
 /// Reads `x'00ff'` and `\x00ff`, as `meshrow query` prints a blob. Nothing for other text.

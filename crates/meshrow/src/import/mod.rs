@@ -18,17 +18,19 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, bail, ensure};
 use meshrow_client::api::words::count;
 use meshrow_client::{Client, Statement};
+use meshrow_node::decode_text;
 use meshrow_schema::lexer::{calls, tokenize};
 use meshrow_schema::{Catalog, Column, quote};
 use meshrow_store::Rescued;
 use tokio::runtime::Builder;
 
+use self::cells::Writer;
 use self::records::Filling;
 use self::sender::Sender;
 use self::source::{Batch, Source, State, Table};
 use self::trial::Trial;
 use crate::schema::live_schema;
-use crate::target::{InputFile, Target, decode_text, is_standard_stream, private_folder};
+use crate::target::{InputFile, Target, is_standard_stream, private_folder};
 use crate::terminal::{remark, say};
 
 /// Fields of a SQLite file's header.
@@ -48,6 +50,9 @@ pub struct Args {
     /// Store values as their columns' types say, even where that drops a zone or respells a UUID
     #[arg(long)]
     convert: bool,
+    /// What wrote a CSV or JSON file, where its values could be read in two ways
+    #[arg(long, value_name = "PROGRAM")]
+    written_by: Option<Writer>,
     /// Take a damaged file even though some of its values may be wrong
     #[arg(long)]
     ignore_checksum: bool,
@@ -138,7 +143,12 @@ fn open(args: &Args, live: &Catalog, path: &Path, copy: &Path) -> anyhow::Result
     }
     if has_records || records::is_text(path)? {
         let table = table_to_fill(args, live)?;
-        let filling = Filling { table, replaces: args.replace, converts: args.convert };
+        let filling = Filling {
+            table,
+            replaces: args.replace,
+            converts: args.convert,
+            writer: args.written_by,
+        };
         let notation = Some(records::stage(decode_text(std::fs::read(path)?)?, filling, copy)?);
         return Ok(Source { notation, ..Source::open(copy, &[], State::JustMade)? });
     }
@@ -222,6 +232,14 @@ fn check_values(source: &Source, live: &Catalog, convert: bool) -> anyhow::Resul
             all.extend(found.with_context(|| format!("table {}", table.name))?);
         }
     }
+    let views = objects::changed_views(source, live);
+    ensure!(
+        convert || views.is_empty(),
+        "these compare a time, a UUID or a boolean with something in another form. The fleet would \
+         convert that, so they could give other rows: view {}. Write each constant as its column \
+         stores it. To accept the change, pass --convert",
+        views.join(", view ")
+    );
     let altered = all.iter().filter(|it| it.alters_meaning).map(|it| it.description.as_str());
     let altered: Vec<_> = altered.collect();
     ensure!(
@@ -231,7 +249,8 @@ fn check_values(source: &Source, live: &Catalog, convert: bool) -> anyhow::Resul
          generated. To accept the changes, pass --convert",
         altered.join("\n  ")
     );
-    Ok(all.into_iter().map(|change| change.description).collect())
+    let views = views.iter().map(|name| format!("the comparisons of view {name}"));
+    Ok(all.into_iter().map(|change| change.description).chain(views).collect())
 }
 
 /// The clause that overwrites a row's values in the file's columns, and leaves its others.

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use meshrow_client::Client;
 use meshrow_schema::lexer::{render, tokenize};
-use meshrow_schema::{Catalog, plan, target_of};
+use meshrow_schema::{Catalog, View, plan, target_of};
 
 use super::source::{Object, Source};
 use crate::terminal::remark;
@@ -60,6 +60,23 @@ pub async fn create_missing(
         remark(format!("Left out, since the fleet has its own {table}: {start}"));
     }
     Ok([late, left].concat())
+}
+
+/// The names of the file's views that could give other rows once the fleet has created them.
+pub fn changed_views<'s>(source: &'s Source, live: &Catalog) -> Vec<&'s str> {
+    let (mut catalog, mut views) = (live.clone(), Vec::new());
+    for Object { table: name, sql } in source.objects.iter().filter(|it| !live.has_name(&it.table))
+    {
+        if sql.starts_with("CREATE VIEW") {
+            views.push(name.as_str());
+            catalog.views.push(View { name: name.clone(), sql: sql.clone() });
+        } else if sql.starts_with("CREATE TABLE") {
+            // A table that cannot replicate is refused when it is created.
+            catalog.tables.extend(Catalog::from_ddl(&[sql]).unwrap_or_default().tables);
+        }
+    }
+    let added = views.into_iter().zip(&catalog.views[live.views.len()..]);
+    added.filter(|(_, view)| view.is_unconverted(&catalog)).map(|(name, _)| name).collect()
 }
 
 /// Whether the indexes come out the same in a change of their own, for which the rules are stricter.

@@ -1,7 +1,6 @@
 //! Puts the rows of a CSV or JSON file into a private SQLite file, whose columns convert nothing.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -12,10 +11,11 @@ use rusqlite::{Connection, ErrorCode, params_from_iter};
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::cells::{Cells, Style};
+use super::cells::{Cells, Style, Writer};
 use super::script::start_of;
 use crate::cell::{Cell, NotUtf8};
-use crate::output::has_quoted_marks;
+use crate::output::EXPORT_END;
+use crate::terminal::remark;
 
 const HEADER_BYTES: usize = 256 << 10;
 const EXTENSIONS: [&str; 5] = ["csv", "tsv", "json", "jsonl", "ndjson"];
@@ -74,6 +74,7 @@ pub struct Filling<'t> {
     pub table: &'t Table,
     pub replaces: bool,
     pub converts: bool,
+    pub writer: Option<Writer>,
 }
 
 impl<'t> Filling<'t> {
@@ -95,22 +96,27 @@ pub fn stage(text: String, filling: Filling, database: &Path) -> Result<Notation
     let notation = match text.trim_start().as_bytes() {
         [b'[', ..] => {
             let items: Vec<&RawValue> = serde_json::from_str(&text)?;
-            let style = Style { is_export: is_export(&text, &items), ..Style::default() };
+            let is_marked = text.trim_end().ends_with(EXPORT_END);
+            let writer = filling.writer.or(is_marked.then_some(Writer::Query));
+            let may_be_export = writer.is_none() && has_layout_of_export(&text, &items);
+            let style = Style { writer, may_be_export, ..Style::default() };
             stage_objects(&conn, filling, style, || {
                 items.iter().map(|it| serde_json::from_str(it.get()))
             })?;
             Notation::Json
         }
         [b'{', ..] => {
-            stage_objects(&conn, filling, Style::default(), || {
-                serde_json::Deserializer::from_str(&text).into_iter()
-            })?;
+            stage_objects(
+                &conn,
+                filling,
+                Style { writer: filling.writer, ..Style::default() },
+                || serde_json::Deserializer::from_str(&text).into_iter(),
+            )?;
             Notation::Json
         }
         _ => {
-            let has_quoted_marks = has_quoted_marks(&text);
             let csv = Csv::new(text, |it| filling.table.column(it).is_some());
-            stage_csv(&conn, filling, csv, has_quoted_marks)?;
+            stage_csv(&conn, filling, csv)?;
             Notation::Csv
         }
     };
@@ -118,7 +124,21 @@ pub fn stage(text: String, filling: Filling, database: &Path) -> Result<Notation
     Ok(notation)
 }
 
-fn stage_csv(conn: &Connection, filling: Filling, csv: Csv, has_quoted_marks: bool) -> Result<()> {
+fn stage_csv(conn: &Connection, filling: Filling, mut csv: Csv) -> Result<()> {
+    let writer = filling.writer;
+    if writer == Some(Writer::Copy) {
+        csv = csv.with_escapes();
+    } else if writer.is_none()
+        && let Some(line) = csv.first_escape()
+    {
+        ensure!(
+            filling.converts,
+            "line {line} has a backslash, which may begin an escape of COPY's text format, such as \
+             \\N for NULL. Pass --written-by copy to read escapes, or --written-by other to keep \
+             backslashes"
+        );
+        remark(format!("Keeping backslashes as they are, as in line {line}"));
+    }
     let cells = csv.names.iter().map(|name| filling.cells(name)).collect::<Result<Vec<_>>>();
     let mut cells = cells.context("its first line must name the columns")?;
     let columns = Vec::from_iter(cells.iter().map(|it| it.column));
@@ -130,10 +150,13 @@ fn stage_csv(conn: &Connection, filling: Filling, csv: Csv, has_quoted_marks: bo
             .all(|it| it.0.as_ref().is_none_or(|own| it.1.may_be_exported(own))))
     };
     let style = Style {
-        is_export: csv.delimiter() == b',' && !csv.quotes_names && csv.read(may_be_exported)?,
+        writer,
+        may_be_export: writer.is_none()
+            && csv.delimiter() == b','
+            && !csv.quotes_names
+            && csv.read(may_be_exported)?,
         quotes_only_text: !csv.quotes_names,
-        has_tabs: csv.delimiter() == b'\t',
-        has_quoted_marks,
+        has_tabs: csv.delimiter() == b'\t' && writer != Some(Writer::Copy),
     };
     let sql = insert(filling.table, &columns);
     csv.read(|line, row| {
@@ -166,9 +189,9 @@ fn joins_rows(row: &[Option<CsvField>]) -> bool {
         && Vec::from_iter(texts()).join("\t").split(['\n', '\r']).all(is_row)
 }
 
-/// Whether an array is spelt just as `meshrow query` prints one: a row to a line, and no spaces.
-/// Many programs print a single row so, and therefore `query` puts a space after one.
-fn is_export(text: &str, items: &[&RawValue]) -> bool {
+/// Whether an array is spelt as `meshrow query` printed one up to 0.5.0, with no [`EXPORT_END`]: a row
+/// to a line, and no spaces but after a single row.
+fn has_layout_of_export(text: &str, items: &[&RawValue]) -> bool {
     let end = if items.len() == 1 { " ]" } else { "]" };
     let is_printed = |(line, item): (&str, &&RawValue)| {
         let object: Object = serde_json::from_str(item.get()).ok()?;
@@ -203,13 +226,12 @@ fn stage_objects<'a, I: Iterator<Item = serde_json::Result<Row<'a>>>>(
     };
     let mut known = BTreeMap::new();
     each(&mut |object| {
-        object.into_iter().try_for_each(|(name, raw)| match known.entry(name) {
-            Entry::Occupied(entry) => Cells::preview_json(entry.into_mut(), raw.get(), conn),
-            Entry::Vacant(entry) => {
-                let cells = filling.cells(entry.key())?;
-                entry.insert(cells).preview_json(raw.get(), conn)
+        for name in object.into_keys() {
+            if !known.contains_key(&name) {
+                known.insert(name.clone(), filling.cells(&name)?);
             }
-        })
+        }
+        Ok(())
     })?;
     // An empty array is the export of an empty table.
     let is_empty = objects().next().is_none();

@@ -10,6 +10,8 @@ use tempfile::{TempDir, tempdir};
 use crate::harness::BINARY;
 use crate::process::Process;
 
+mod readings;
+
 struct Shop {
     node: Process,
     dir: TempDir,
@@ -316,7 +318,8 @@ fn csv_for_spreadsheets_comes_back_the_same_or_is_refused() {
         ("csv", "TEXT", "'''=1'", true),
         ("raw-csv", "TEXT", "'''=1'", true),
         ("csv", "", "'=1+1'", false),
-        ("raw-csv", "TEXT", "'''@a,b'", true),
+        ("raw-csv", "TEXT", "'''@a,b'", false),
+        ("raw-csv", "TEXT", r"'\N'", true),
         ("csv", "TEXT", "x'00ff'", false),
     ] {
         shop.create(&format!("id INTEGER PRIMARY KEY, v {kind}"));
@@ -339,16 +342,6 @@ fn a_blob_among_numbers_does_not_hide_a_marked_formula() {
 }
 
 #[test]
-#[should_panic(expected = "it kept its mark")]
-fn known_issue_that_a_formula_in_quotes_keeps_its_mark_if_an_earlier_release_exported_it() {
-    // What `--format csv` of 0.4.0 prints for the text `@a,b`.
-    match Shop::open().import_into("", "t.csv", "id,v\n1,\"'@a,b\"\n") {
-        Ok(values) => assert_eq!(values, ["'@a,b'"], "it kept its mark"),
-        Err(refusal) => assert!(refusal.contains("--convert"), "{refusal}"),
-    }
-}
-
-#[test]
 fn a_formula_in_quotes_keeps_its_mark_only_on_request() {
     let shop = Shop::open();
     for text in ["@a,b", "=f(\"a\")", "-a;b", "+a\r\nb", "\t=1"] {
@@ -356,14 +349,13 @@ fn a_formula_in_quotes_keeps_its_mark_only_on_request() {
         shop.node.http.write(&format!("INSERT INTO t VALUES (1, '{text}'), (2, 'b')")).ok();
         assert!(shop.reload("csv", &[]).expect_err(text).contains("--convert"));
     }
-    for (file, text) in [
-        ("t.csv --convert", "id,v\n1,\"'@a,b\"\r\n2,b\n"),
-        ("t.csv", "id,v\r\n1,\"'@a,b\"\r\n2,b\r\n"),
-    ] {
-        assert_eq!(shop.import_into("", file, text).unwrap(), ["'''@a,b'", "'b'"]);
+    for ending in ["\n", "\r\n"] {
+        let text = "id,v\n1,\"'@a,b\"\n2,b\n".replace('\n', ending);
+        assert!(shop.import_into("", "t.csv", &text).expect_err(&text).contains("--convert"));
+        for file in ["t.csv --convert", "t.csv --written-by query"] {
+            assert_eq!(shop.import_into("", file, &text).unwrap(), ["'''@a,b'", "'b'"]);
+        }
     }
-    let values = shop.import_into("", "t.csv", "id,v\n1,\"'@a\r\nb\"\n");
-    assert_eq!(values.unwrap(), ["'''@a\r\nb'"]);
 }
 
 #[test]

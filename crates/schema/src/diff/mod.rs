@@ -89,7 +89,7 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
         diff.push(&index.sql, false);
     }
     for view in wanted.views.iter().filter(|new| !keeps_view(new)) {
-        diff.push(views.statement_for(view), false);
+        diff.push(views.statement_for(view)?, false);
     }
     diff.notes = plan(live, &diff.ddl())?.notes;
     Ok(diff)

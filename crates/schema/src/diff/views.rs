@@ -79,14 +79,29 @@ impl<'c> Views<'c> {
 
     /// The statement for a file's view. One that is only made again keeps what the PostgreSQL port
     /// gave it, which a file need not have: its mark and its names.
-    pub fn statement_for(&self, view: &View) -> String {
-        let Some(old) = self.unchanged(view) else { return view.sql.clone() };
+    pub fn statement_for(&self, view: &View) -> Result<String, Error> {
+        let Some(old) = self.unchanged(view) else { return Ok(view.sql.clone()) };
+        if self.is_as_written(view, old) {
+            refuse!(
+                "view {}: the file's other changes make it again. That would convert its constants, \
+                 which an earlier release left as they were, and so could change its rows. Write \
+                 each constant as its column stores it",
+                view.name
+            );
+        }
         let named = |it: &Setting| as_in_postgres(&it.conn, &it.catalog, &view.sql).ok();
         let is_old = |sql: &str| self.before.same(&self.converted(sql), &self.converted(&old.sql));
         let has_names = !is_old(&view.sql) && named(&self.before).is_some_and(|it| is_old(&it));
         let sql =
             has_names.then(|| named(&self.after)).flatten().unwrap_or_else(|| view.sql.clone());
-        if old.is_marked() && !view.is_marked() { View::marked(&sql) } else { sql }
+        Ok(if old.is_marked() && !view.is_marked() { View::marked(&sql) } else { sql })
+    }
+
+    /// Whether the file has the very text of a live view that planning would convert.
+    fn is_as_written(&self, new: &View, old: &View) -> bool {
+        let renewed = |view: &View| ddl::view_with_portable_clocks(self.live, &view.sql);
+        old.is_unconverted(self.live)
+            && renewed(new).zip(renewed(old)).is_some_and(|(new, old)| self.before.same(&new, &old))
     }
 
     /// The live view that a file's view is, as long as its tables stay as they are.
@@ -101,7 +116,9 @@ impl<'c> Views<'c> {
         let Self { live, wanted, .. } = *self;
         let with_new = |old: &'c View| {
             let new = wanted.views.iter().find(|it| it.name.eq_ignore_ascii_case(&old.name))?;
-            self.is_stored_as(&self.after, &new.sql, &old.sql).then_some((old, new))
+            let is_same =
+                self.is_stored_as(&self.after, &new.sql, &old.sql) || self.is_as_written(new, old);
+            is_same.then_some((old, new))
         };
         let same: Vec<_> = live.views.iter().filter_map(with_new).collect();
         let is_outdated = |old: &View, new: &View| {
@@ -121,8 +138,7 @@ impl<'c> Views<'c> {
         ddl::view(self.live, view).unwrap_or_else(|_| view.to_owned())
     }
 
-    /// Whether some interface would store the view that is `written` as `stored`. So one that an
-    /// earlier release stored with its constants unconverted is made again.
+    /// Whether some interface would store the view that is `written` as `stored`.
     fn is_stored_as(&self, setting: &Setting, written: &str, stored: &str) -> bool {
         let converted = self.converted(written);
         // The third release's PostgreSQL port listed the columns of some `*`, and did no more.

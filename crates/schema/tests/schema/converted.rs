@@ -269,7 +269,9 @@ fn ddl_that_only_a_node_could_convert_is_refused_and_old_views_stay() {
     let shown = node.catalog().to_string();
     assert_eq!(diff(&node.catalog(), &shown.replace("'true'", "1")).unwrap().steps.len(), 2);
 
-    // Applying the file mends the one that can be converted, and leaves the other.
+    // Their own text leaves them as they are. One that is written anew is converted.
+    assert_eq!(diff(&node.catalog(), &shown).unwrap().steps, []);
+    let shown = shown.replace("'true'", "'yes'");
     let steps = diff(&node.catalog(), &shown).unwrap().ddl();
     assert_eq!(steps.len(), 2);
     node.migrate(&steps.join(";")).unwrap();

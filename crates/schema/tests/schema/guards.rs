@@ -297,15 +297,19 @@ fn the_guard_of_a_match_comes_with_format_5_and_costs_the_node_no_index() {
 }
 
 #[test]
-#[should_panic = "the view's rows changed"]
-fn known_issue_that_applying_an_old_views_own_text_changes_its_rows() {
-    let node = crate::Node::with("CREATE TABLE s (k INT PRIMARY KEY, at TIMESTAMP)");
+fn applying_an_old_views_own_text_keeps_its_rows_or_is_refused() {
+    let node = crate::Node::with("CREATE TABLE s (k INT PRIMARY KEY, spare INT, at TIMESTAMP)");
     let view = "CREATE VIEW a AS SELECT k FROM s WHERE at > '2020-01-02'";
     apply(&node.conn, &plan_unjudged(&node.catalog(), &[view]).unwrap()).unwrap();
-    node.run("INSERT INTO s VALUES (1, '2020-01-02 00:00:00')");
+    node.run("INSERT INTO s VALUES (1, 0, '2020-01-02 00:00:00')");
     let (before, catalog) = (node.rows("SELECT * FROM a"), node.catalog());
     let shown = Vec::from_iter(catalog.statements()).join(";\n");
     let change = meshrow_schema::plan(&catalog, &diff(&catalog, &shown).unwrap().ddl()).unwrap();
     apply(&node.conn, &change).unwrap();
     assert_eq!(node.rows("SELECT * FROM a"), before, "the view's rows changed");
+    // Dropping a column makes every view again.
+    let narrower = shown.replace("spare INT,", "");
+    let refusal = diff(&catalog, &narrower).unwrap_err().to_string();
+    assert!(refusal.contains("view a") && refusal.contains("rows"), "{refusal}");
+    diff(&catalog, &narrower.replace("'2020-01-02'", "'2020-01-02 00:00:00'")).unwrap();
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::control::{Candidate, Move};
-use crate::fleet_state::{FleetState, Line};
+use crate::fleet_state::{FleetState, Line, OLDEST_LINKED_FORMAT};
 use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, TxnId};
 use crate::token::Position;
 use crate::txn::Fragment;
@@ -81,53 +81,50 @@ pub enum Message {
     AskPosition(freshness::Question),
     Position(freshness::Answer),
     Reach(reach::Message),
-    /// The paces at which members of earlier releases would take a backlog. It is ignored.
-    Offers(Vec<Offer>),
+    /// Never sent. It keeps the positions of those that follow.
+    Unused,
     /// Asks whether the receiver lacks this transaction of the sender's.
     AskBehind(TxnId),
     /// If it does, the last version of that origin which it holds.
     Behind(Option<u64>),
     /// An operator on the sender's side of a fork retired `member` by force at this time of day.
-    /// Since format 3.
     GiveWay {
         member: MemberId,
         at: Micros,
     },
-    /// Answers a summary whose latest decree is too old for the sender to check. Since format 3.
+    /// Answers a summary whose latest decree is too old for the sender to check.
     Line(Line),
-    /// Since format 4.
     Relayed(Relayed),
-    /// Asks the voters to admit a disk that has moved. Any node passes it on. Since format 4.
+    /// Asks the voters to admit a disk that has moved. Any node passes it on.
     Move(Move),
     /// Precedes the reply to a summary that has an unknown run. The sender takes a branch only if that
-    /// follows all up to this time. Since format 4.
+    /// follows all up to this time.
     Sealable(Micros),
     /// A `Join`, passed on by a member that trusts the candidate though it knows of the eviction with
-    /// this number. Since format 4.
+    /// this number.
     CheckedJoin {
         candidate: Candidate,
         eviction: u64,
     },
-    /// How far some nodes have got with the snapshots that they are merging. Since format 4.
+    /// How far some nodes have got with the snapshots that they are merging.
     Merging(Vec<Merger>),
-    /// To a partner in spreading a large transaction. Since format 4.
+    /// To a partner in spreading a large transaction.
     Swap(Swap),
     /// One of the fragments that a `Swap` asked for.
     Swapped(Fragment),
-    /// A `VersionVector` that asks or answers for [`Purpose::Routine`]. Since format 4.
+    /// A `VersionVector` that asks or answers for [`Purpose::Routine`].
     Abridged {
         summary: abridged::Abridged,
         ask: Option<Tag>,
         reply: Option<Reply>,
     },
-    /// The sender could not restore the summary that asked it. Since format 4.
+    /// The sender could not restore the summary that asked it.
     AskInFull,
-    /// Whether some nodes have prepared a large transaction. Since format 4.
+    /// Whether some nodes have prepared a large transaction.
     Preparing {
         id: TxnId,
         sample: Vec<(OriginId, bool)>,
     },
-    /// Since format 5.
     OtherSide(OtherSide),
 }
 
@@ -166,14 +163,6 @@ pub struct Want {
     pub origin: OriginId,
     pub after: u64,
     pub until: u64,
-}
-
-/// The pace at which one member would take a backlog, in row changes a second.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Offer {
-    pub member: MemberId,
-    pub rate: u32,
-    pub age_millis: u16,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -236,7 +225,7 @@ pub enum Purpose {
     Seed(Address),
     /// The asker waits for this very peer. A newcomer asks so only once it is admitted.
     Witness,
-    /// An exchange in which both summaries are abridged. Since format 4.
+    /// An exchange in which both summaries are abridged.
     Routine,
 }
 
@@ -251,7 +240,7 @@ pub struct Reply {
     /// How many of the asker's transactions it lacks that could be late, if the asker holds any.
     pub lacks: Option<u64>,
     /// Tells a starting node whether the sender's machine may have lost power with it. It must end its
-    /// frame, where version 0.4.0 neither writes nor reads it.
+    /// frame, since `None` is left out.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "if_present")]
     pub has_booted: Option<bool>,
 }
@@ -290,7 +279,8 @@ pub enum Standing {
 /// All that a node has synced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VersionVector {
-    /// The format that the sender's fleet writes.
+    /// The format of the sender's messages: its fleet's, but none before [`OLDEST_LINKED_FORMAT`].
+    /// Version 0.5.0 gives its fleet's, or zero if it has none.
     pub format: u32,
     pub standing: Standing,
     pub decree: u64,
@@ -307,7 +297,7 @@ impl VersionVector {
         let held =
             fleet_state.origins().iter().map(|(origin, held)| (*origin, held.version)).collect();
         Self {
-            format: fleet_state.format(),
+            format: fleet_state.format().max(OLDEST_LINKED_FORMAT),
             standing,
             decree: fleet_state.decree_number(),
             decree_digest: fleet_state.latest_digest(),

@@ -91,9 +91,6 @@ impl Run {
             Action::GoOnAs(member) => self.enqueue(|queue| {
                 queue.tasks.push_back(Box::new(move |writer| go_on_as(writer, member)))
             }),
-            Action::Restart => self.enqueue(|queue| {
-                queue.tasks.push_back(Box::new(|writer| go_on_as(writer, writer.member)))
-            }),
             Action::Snapshot { donors, expelled, site } => {
                 self.tell_snapshots(snapshot::Input::Start { donors, expelled, site });
             }
@@ -133,7 +130,6 @@ impl Run {
             }
             Action::Send { .. }
             | Action::KeepOpen(_)
-            | Action::TurnAway(_)
             | Action::Hindered(_)
             | Action::Confirmed { .. }
             | Action::Reached { .. }
@@ -225,7 +221,7 @@ fn replay_set_aside(writer: &mut Writer) -> Result<(), Error> {
     Ok(())
 }
 
-/// Ends the run. The identity is saved with this id. If that is new, the next engine starts as from a copy.
+/// Ends the run. The identity is saved with the new id, and the next engine starts as from a copy.
 fn go_on_as(writer: &mut Writer, member: MemberId) -> Result<(), Error> {
     (writer.member, writer.restart) = (member, true);
     Ok(())

@@ -22,10 +22,11 @@
 //! dials with each in turn. Another wire version or secret is refused, and both sides log why, at
 //! most once in 10 s.
 //!
-//! From format 4 on, the third message goes on with a random challenge of 16 bytes. It and the
-//! second end with *credentials*: the node's ticket's Ed25519 signature of its own key, if it has a
-//! ticket, and for each ticket that it knows of, 16 bytes of the HMAC-SHA256 of its own key under
-//! that ticket's public key. A member adds the digests of its decrees, which 0.4.0 ignores. A
+//! The third message goes on with a random challenge of 16 bytes. It and the second end with
+//! *credentials*: the node's ticket's Ed25519 signature of its own key, if it has a ticket, and for
+//! each ticket that it knows of, 16 bytes of the HMAC-SHA256 of its own key under that ticket's
+//! public key. Then come a member's digests of its decrees, and the newest format that the program
+//! understands. 0.5.0 sends no format. Earlier releases send neither, and are refused. A
 //! dialler that does not trust the listener stops after step 2. If the reason is a fork, it stops
 //! after step 3, so that the listener can see the fork too. A listener that does not trust the
 //! dialler sends in step 4, on either lane, `ff ff`, 16 bytes and its reason (postcard). Those
@@ -110,9 +111,6 @@ const REFUSED: [u8; 2] = [0xff; 2];
 pub(crate) enum HandshakeError {
     #[error("{}", .0.explain("it", "this node"))]
     Distrusted(Refusal),
-    /// The dialler distrusts the listener, which runs as this member on the other side of a fork.
-    #[error("{}", Refusal::Forked(*.0).explain("it", "this node"))]
-    Forked(u64),
     #[error("{}", .0.explain("this node", "it"))]
     Refused(Refusal),
     #[error("it has a different fleet secret")]
@@ -134,7 +132,10 @@ impl HandshakeError {
     pub fn heading(&self) -> Option<&'static str> {
         match self {
             Self::WrongSecret => Some("peer with the wrong secret"),
-            Self::Distrusted(_) | Self::Forked(_) => Some("peer that this node does not trust"),
+            Self::Distrusted(Refusal::Outdated | Refusal::LeftBehind) => {
+                Some("peer of an earlier release")
+            }
+            Self::Distrusted(_) => Some("peer that this node does not trust"),
             Self::Refused(_) => Some("peer that does not trust this node"),
             Self::Version(_) => Some("peer with another wire version"),
             Self::NotMeshrow | Self::Malformed => Some("not a Meshrow peer"),
@@ -175,16 +176,17 @@ pub(crate) async fn initiate(
     let length = noise.read_message(&answer, &mut payload)?;
     let (peer, credentials) = with_rest(&payload[..length])?;
     let proof = Proof { secret: secret.clone(), key: proved_key(&noise)?, credentials };
-    let fork = match shared.judge(&proof) {
+    let fork = match shared.judge(&proof).map_err(|why| shared.about_peer(why, &proof)) {
         Ok(()) => None,
-        Err(why) => Some(shared.forked_member(why, &proof).ok_or(HandshakeError::Distrusted(why))?),
+        Err(fork @ Refusal::Forked(_)) => Some(fork),
+        Err(why) => return Err(HandshakeError::Distrusted(why)),
     };
     let datagrams = hello.datagrams.clone().filter(|_| fork.is_none());
     let hello = Hello { datagrams, identity: hello.identity.clone(), ..*hello };
     let last = postcard::to_stdvec(&(hello, challenge, shared.credentials()))?;
     wire.write(&with_length(&noise_message(&mut noise, &last)?)).await?;
-    if let Some(member) = fork {
-        return Err(HandshakeError::Forked(member));
+    if let Some(fork) = fork {
+        return Err(HandshakeError::Distrusted(fork));
     }
     Ok((noise.into_transport_mode()?, peer, proof))
 }
@@ -211,8 +213,7 @@ pub(crate) async fn respond(
     let (hello, (challenge, credentials)): (Hello, _) = with_rest(&payload[..length])?;
     let proof = Proof { secret, key: proved_key(&noise)?, credentials };
     if let Err(refusal) = shared.judge(&proof) {
-        if let Some(member) = shared.forked_member(refusal, &proof) {
-            shared.note_fork(hello.advertised, member);
+        if shared.note_refusal(hello.advertised, shared.about_peer(refusal, &proof)) {
             shared.inbox.report_unreachable(hello.advertised);
         }
         let _ = timeout(shared.timeouts.connect, wire.turn_away(refusal, challenge)).await;
@@ -221,7 +222,8 @@ pub(crate) async fn respond(
     Ok((noise.into_transport_mode()?, hello, proof))
 }
 
-/// A message's text, and what follows it. Earlier releases send nothing there, and ignore it.
+/// A message's text, and what follows it. 0.3.0 sends nothing there, and the judge is to
+/// say that it is too old.
 fn with_rest<T: DeserializeOwned, R: DeserializeOwned + Default>(
     bytes: &[u8],
 ) -> postcard::Result<(T, R)> {
@@ -235,7 +237,7 @@ fn proof_length(refusal: Refusal) -> usize {
     match refusal {
         Refusal::Retired(_) | Refusal::Evicted => size_of::<Challenge>(),
         Refusal::Forked(_) => size_of::<Challenge>() / 2,
-        Refusal::Unknown | Refusal::SelfEvicted => 0,
+        Refusal::Unknown | Refusal::SelfEvicted | Refusal::Outdated | Refusal::LeftBehind => 0,
     }
 }
 

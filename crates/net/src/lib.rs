@@ -299,7 +299,7 @@ impl Transport {
 
     /// Which peer that this node trusts has turned it away since the last call, and why. An
     /// [`Event::Unreachable`] follows each such refusal. A peer that this node has retired across a
-    /// fork counts as having refused it for that fork.
+    /// fork counts as having refused it for that fork. One of an earlier release is given too.
     pub fn take_verdict(&self) -> Option<(Address, Refusal)> {
         lock(&self.shared.verdict).take()
     }

@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use crate::{
-    Address, Lane, PublicKey, Shared,
+    Address, Lane, PublicKey, Refusal, Shared,
     datagram::Offer,
     handshake::{self, Challenge, HandshakeError, Hello, Identity},
     lock,
@@ -278,8 +278,10 @@ impl Sender<'_> {
             None => shared.log_limit.warn("cannot reach a peer", peer, error),
         }
         match *error {
+            // A verdict of these kinds is about the peer.
+            HandshakeError::Refused(Refusal::Outdated | Refusal::LeftBehind) => {}
             HandshakeError::Refused(refusal) => *lock(&shared.verdict) = Some((peer, refusal)),
-            HandshakeError::Forked(member) => shared.note_fork(peer, member),
+            HandshakeError::Distrusted(refusal) => _ = shared.note_refusal(peer, refusal),
             _ => {}
         }
         shared.inbox.report_unreachable(peer);

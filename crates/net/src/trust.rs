@@ -30,18 +30,30 @@ pub enum Refusal {
     /// The judge's own node is.
     SelfEvicted,
     /// The peer was retired, but only on the judge's side of a fork. With the id of the judge's own
-    /// member. Only a peer that has shown its decrees gets this, which version 0.4.0 does not.
+    /// member.
     Forked(u64),
+    /// The peer's program is too old to run beside the judge's, in the format that their fleet writes.
+    Outdated,
+    /// The judge's fleet has switched to a format that the peer's program does not understand.
+    LeftBehind,
 }
 
 impl Refusal {
-    pub(crate) fn explain(self, judged: &str, judge: &str) -> String {
+    pub fn explain(self, judged: &str, judge: &str) -> String {
         const LACK: &str = "and the two share no valid ticket from `meshrow member ticket`";
         match self {
             Self::Unknown => format!("{judged} is no member that {judge} knows of, {LACK}"),
             Self::Retired(_) => format!("{judged} has been retired, {LACK}"),
             Self::Evicted => format!("{judged} has been evicted"),
             Self::SelfEvicted => format!("{judge} has been evicted"),
+            Self::Outdated => format!(
+                "{judged} runs an earlier release, and this one runs only beside 0.5.0 at format 5; \
+                 first run 0.5.0 on every node until status shows format 5, or else stop every \
+                 node and start them all on this release"
+            ),
+            Self::LeftBehind => {
+                format!("{judged} runs a release that cannot read the fleet's format; upgrade it")
+            }
             Self::Forked(_) => {
                 format!(
                     "the fleet has forked, {judge} has retired {judged} on its own side, {LACK}"
@@ -86,15 +98,24 @@ impl Shared {
         self.trust.borrow().judge(proof)
     }
 
-    /// The peer's member, if this node's judge has refused it for a fork.
-    pub fn forked_member(&self, refusal: Refusal, proof: &Proof) -> Option<u64> {
-        let Refusal::Forked(_) = refusal else { return None };
-        self.trust.borrow().judge.as_ref()?.member_in(&proof.credentials)
+    /// Notes what the host must hear of a peer that this node's judge has refused, and says whether
+    /// there is any such thing. If each side of a fork has retired the other, no dialler stays for
+    /// a listener's refusal.
+    pub fn note_refusal(&self, peer: Address, refusal: Refusal) -> bool {
+        let is_news =
+            matches!(refusal, Refusal::Forked(_) | Refusal::Outdated | Refusal::LeftBehind);
+        if is_news {
+            lock(&self.verdict).get_or_insert((peer, refusal));
+        }
+        is_news
     }
 
-    /// If each side of a fork has retired the other, no dialler stays for a listener's refusal.
-    pub fn note_fork(&self, peer: Address, member: u64) {
-        lock(&self.verdict).get_or_insert((peer, Refusal::Forked(member)));
+    /// The refusal as this node's host needs it: one for a fork then names the peer's member.
+    pub fn about_peer(&self, refusal: Refusal, proof: &Proof) -> Refusal {
+        let Refusal::Forked(_) = refusal else { return refusal };
+        let trust = self.trust.borrow();
+        let member = trust.judge.as_ref().and_then(|it| it.member_in(&proof.credentials));
+        member.map_or(Refusal::Unknown, Refusal::Forked)
     }
 
     /// Resolves once a connection with this proof must close.

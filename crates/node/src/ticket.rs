@@ -6,12 +6,13 @@
 //! newcomer that knows no member's key can tell the fleet from a machine that was evicted before
 //! that decree.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
 use anyhow::Context;
-use meshrow_core::fleet_state::{AllowList, Distrust, FleetState, HeldTicket, Side};
+use meshrow_core::fleet_state::{
+    AllowList, Distrust, FORMAT, FleetState, HeldTicket, OLDEST_LINKED_FORMAT, Side,
+};
 use meshrow_core::ids::{FleetId, MemberId, NodeKey, TicketKey};
 use meshrow_net::{Judge, PublicKey, Refusal};
 use ring::hmac;
@@ -83,14 +84,19 @@ fn tag(ticket: TicketKey, node: PublicKey) -> Tag {
     *hash.as_ref().first_chunk().expect("SHA-256 is longer")
 }
 
+/// Reads all that a peer shows: its credentials, its side, and the newest format that its program
+/// understands. Version 0.5.0 ends after the side. Earlier releases end before it, and give `None`.
+fn shown_in(bytes: &[u8]) -> Option<(Credentials, Option<Side>, u32)> {
+    let ((credentials, side), rest) = postcard::take_from_bytes(bytes).ok()?;
+    Some((credentials, side, postcard::from_bytes(rest).unwrap_or(OLDEST_LINKED_FORMAT)))
+}
+
 #[derive(Default)]
 pub(crate) struct ByAllowList {
-    /// Retired members that are refused if they run version 0.4.0, whatever the list says.
-    pub outdated: BTreeMap<NodeKey, MemberId>,
-    /// With the fleet state that it comes from. `None` if the fleet's secret is enough.
-    list: Option<(AllowList, FleetState)>,
+    /// `None` if the fleet's secret is enough.
+    list: Option<AllowList>,
+    fleet_state: FleetState,
     me: MemberId,
-    /// It follows the credentials, where version 0.4.0 does not look.
     side: Option<Side>,
     /// This node's ticket, unless that is revoked.
     held: Option<TicketKey>,
@@ -98,8 +104,36 @@ pub(crate) struct ByAllowList {
 }
 
 impl ByAllowList {
-    pub fn has_list(&self) -> bool {
-        self.list.is_some()
+    /// Whether frames that came before this judge may be from peers that must never be heard.
+    pub fn is_choosy(&self) -> bool {
+        self.list.is_some() || self.has_old_format()
+    }
+
+    fn has_old_format(&self) -> bool {
+        (1..OLDEST_LINKED_FORMAT).contains(&self.fleet_state.format())
+    }
+
+    fn retirement_of(&self, member: MemberId, side: Option<Side>) -> Refusal {
+        match side.is_some_and(|it| self.fleet_state.is_retired_across_fork(it)) {
+            true => Refusal::Forked(self.me.0),
+            false => Refusal::Retired(member.0),
+        }
+    }
+
+    fn judge_program(&self, understood: u32, side: Option<Side>) -> Result<(), Refusal> {
+        // In such a fleet, 0.5.0 would pass this node's words on to releases that cannot read them.
+        if understood <= OLDEST_LINKED_FORMAT && self.has_old_format() {
+            return Err(Refusal::Outdated);
+        }
+        // A newcomer is let through, so that the first summary tells it to upgrade.
+        match side.filter(|_| understood < self.fleet_state.format()) {
+            None => Ok(()),
+            // It could read no other proof of that, and would go on answering.
+            Some(it) if self.fleet_state.is_retired(it.member) => {
+                Err(self.retirement_of(it.member, side))
+            }
+            Some(_) => Err(Refusal::LeftBehind),
+        }
     }
 }
 
@@ -117,34 +151,20 @@ pub(crate) fn judge(
         tags: tickets.iter().map(|ticket| tag(*ticket, own)).collect(),
     };
     let held = held.map(|it| it.key).filter(|key| tickets.contains(key));
-    let list = list.map(|list| (list, fleet_state.clone()));
-    ByAllowList {
-        list,
-        me,
-        side: fleet_state.side_of(me),
-        held,
-        credentials,
-        outdated: BTreeMap::new(),
-    }
+    let side = fleet_state.side_of(me);
+    ByAllowList { list, fleet_state: fleet_state.clone(), me, side, held, credentials }
 }
 
 impl Judge for ByAllowList {
     fn credentials(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(&self.credentials, self.side)).expect("they are plain data")
+        postcard::to_stdvec(&(&self.credentials, self.side, FORMAT)).expect("they are plain data")
     }
 
-    fn judge(&self, key: PublicKey, credentials: &[u8]) -> Result<(), Refusal> {
-        let (Credentials { signature, tags }, side) =
-            postcard::take_from_bytes(credentials).unwrap_or_default();
-        // Later versions have at least a byte there.
-        if let Some(member) = self.outdated.get(&NodeKey(key.0)).filter(|_| side.is_empty()) {
-            return Err(Refusal::Retired(member.0));
-        }
-        let Some((list, fleet_state)) = &self.list else { return Ok(()) };
-        let is_forked = || {
-            let side: Option<Side> = postcard::from_bytes(side).unwrap_or_default();
-            side.is_some_and(|it| fleet_state.is_retired_across_fork(it))
-        };
+    fn judge(&self, key: PublicKey, shown: &[u8]) -> Result<(), Refusal> {
+        let (Credentials { signature, tags }, side, understood) =
+            shown_in(shown).ok_or(Refusal::Outdated)?;
+        self.judge_program(understood, side)?;
+        let Some(list) = &self.list else { return Ok(()) };
         let is_vouched = || {
             let knows = |ticket| tags.iter().any(|it| it.ct_eq(&tag(ticket, key)).into());
             let holds = |ticket: &TicketKey| {
@@ -154,16 +174,14 @@ impl Judge for ByAllowList {
         };
         list.judge(NodeKey(key.0), is_vouched).map_err(|distrust| match distrust {
             Distrust::Unknown => Refusal::Unknown,
-            Distrust::Retired(_) if is_forked() => Refusal::Forked(self.me.0),
-            Distrust::Retired(member) => Refusal::Retired(member.0),
+            Distrust::Retired(member) => self.retirement_of(member, side),
             Distrust::Evicted => Refusal::Evicted,
             Distrust::SelfEvicted => Refusal::SelfEvicted,
         })
     }
 
     fn member_in(&self, credentials: &[u8]) -> Option<u64> {
-        let (_, side): (Credentials, Option<Side>) = postcard::from_bytes(credentials).ok()?;
-        side.map(|it| it.member.0)
+        Some(shown_in(credentials)?.1?.member.0)
     }
 }
 
@@ -171,7 +189,8 @@ impl Judge for ByAllowList {
 mod tests {
     use meshrow_core::author::Author;
     use meshrow_core::control::{Control, Decree, MemberInfo};
-    use meshrow_core::ids::OriginId;
+    use meshrow_core::ids::{OriginId, TxnId};
+    use meshrow_core::txn::Txn;
 
     use super::*;
 
@@ -181,12 +200,44 @@ mod tests {
         fleet_state.decree_number()
     }
 
+    fn founded(format: u32) -> FleetState {
+        let address = ([127, 0, 0, 1], 1).into();
+        let member_info =
+            MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
+        let found = Control::Found { fleet: FleetId(7), member: MemberId(1), member_info, format };
+        let (id, mut state) = (TxnId { origin: OriginId(1), version: 1 }, FleetState::default());
+        state.apply(&Txn::of_control(id, 1, Vec::new(), found));
+        state
+    }
+
+    #[test]
+    fn the_previous_release_is_heard_only_at_format_5_and_earlier_ones_never() {
+        use Refusal::{LeftBehind, Outdated};
+        let (key, none) = (PublicKey([2; 32]), Credentials::default());
+        let side = founded(5).side_of(MemberId(1));
+        let fourth = postcard::to_stdvec(&none).unwrap();
+        let [fifth, newcomer] = [side, None].map(|it| postcard::to_stdvec(&(&none, it)).unwrap());
+        let ours = judge(&founded(3), (MemberId(1), key), None).credentials();
+        let verdicts = |state: &FleetState| {
+            let judge = judge(state, (MemberId(3), PublicKey([1; 32])), None);
+            assert_eq!(judge.judge(key, &ours), Ok(()));
+            assert_eq!([&fourth[..], &[]].map(|it| judge.judge(key, it)), [Err(Outdated); 2]);
+            [&fifth, &newcomer].map(|it| judge.judge(key, it))
+        };
+        assert_eq!(verdicts(&FleetState::default()), [Ok(()); 2]);
+        (1..5).for_each(|format| assert_eq!(verdicts(&founded(format)), [Err(Outdated); 2]));
+        assert_eq!(verdicts(&founded(5)), [Ok(()); 2]);
+
+        let mut state = founded(5);
+        decree(&mut state, Decree::Format(6));
+        assert_eq!(verdicts(&state), [Err(LeftBehind), Ok(())]);
+        decree(&mut state, Decree::Retire { member: MemberId(1), heir: MemberId(3) });
+        assert_eq!(verdicts(&state), [Err(Refusal::Retired(1)), Ok(())]);
+    }
+
     #[test]
     fn a_ticket_introduces_its_holder_and_the_fleet_to_each_other_and_nobody_else() {
-        let address = ([127, 0, 0, 1], 1).into();
-        let info = MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
-        let (empty, mut state) = (FleetState::default(), FleetState::default());
-        state.apply(&Author::new(OriginId(1)).found(1, FleetId(7), MemberId(1), info));
+        let (empty, mut state) = (FleetState::default(), founded(FORMAT));
         let eviction = |member| Decree::Evict { member: MemberId(member), heir: MemberId(1) };
         decree(&mut state, eviction(2));
         let (before, mut ticket) = (state.clone(), Ticket::generate(FleetId(7)).unwrap());

@@ -262,7 +262,6 @@ impl Place {
                 | Action::Preview { .. }
                 | Action::JoinAnew
                 | Action::GoOnAs(_)
-                | Action::Restart
                 | Action::CatchingUp(_)
                 | Action::MayPrune(_)
                 | Action::Hindered(_)
@@ -271,7 +270,6 @@ impl Place {
                 | Action::Decided { .. }
                 | Action::Deliver { .. }
                 | Action::Left
-                | Action::TurnAway(_)
                 | Action::Rejected { .. } => None,
             };
             if let Some((at, event)) = answer {

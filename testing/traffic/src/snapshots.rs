@@ -205,7 +205,7 @@ impl Place {
                 self.chore(merged_at + takes, node, Chore::Drafted);
             }
             Output::Failed => node.tell(Event::SnapshotFailed),
-            Output::LeftOut | Output::Forked(..) | Output::Rejoin => {
+            Output::LeftOut | Output::Rejoin => {
                 unreachable!("no scenario expels a node")
             }
             Output::Drop(_) => {}

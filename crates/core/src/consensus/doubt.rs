@@ -90,7 +90,7 @@ impl Doubt {
 pub(super) struct Run(u64);
 
 impl Run {
-    /// The flag takes the lowest bit. Before format 3, all the bits were random.
+    /// The flag takes the lowest bit.
     pub fn new(origin: OriginId, follows_a_stop: bool) -> Self {
         Self(origin.0 & !1 | u64::from(follows_a_stop))
     }

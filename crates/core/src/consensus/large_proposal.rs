@@ -195,7 +195,7 @@ impl LargeProposal {
     }
 
     /// Whether this node's large answer to that very question is on its way. An asker repeats
-    /// questions by the clock until it learns of the large decree, as earlier releases always do.
+    /// questions by the clock until it learns of the large decree.
     pub fn is_repeat(
         &mut self,
         now: Micros,

@@ -64,7 +64,7 @@ impl Vote {
 pub enum Message {
     Ask(Question),
     Tell(Answer),
-    /// The answer to a question waits for its sender's disk. Since format 4.
+    /// The answer to a question waits for its sender's disk.
     Saving,
 }
 
@@ -111,16 +111,4 @@ pub struct Answer {
     /// False while the member may have lost votes. Such an answer counts towards no majority.
     pub(super) recovered: bool,
     pub(super) vote: Vote,
-}
-
-impl Message {
-    /// A question about no slot. It changes no vote, so a node may ask it before it has started.
-    pub fn probe(nonce: u64) -> Self {
-        Self::Ask(Question { nonce, slot: 0, after: 0, ballot: Ballot::default(), value: None })
-    }
-
-    /// Whether this answers that probe, for a voter that lost power and has yet to recover its votes.
-    pub fn shows_power_cut(&self, nonce: u64) -> bool {
-        matches!(self, Self::Tell(it) if it.nonce == nonce && !it.recovered && !it.run.follows_a_stop())
-    }
 }

@@ -243,7 +243,7 @@ impl Consensus {
             }
             let is_question = message.nonce().is_some();
             self.receive(now, from, message);
-            if is_question && self.voter.is_saving() && fleet_state.has_format_4() {
+            if is_question && self.voter.is_saving() {
                 self.out.send(from, Message::Saving);
             }
         }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::*;
 use crate::control::{Control, MemberInfo, Seal};
+use crate::fleet_state::FORMAT;
 use crate::ids::{FleetId, OriginId, TxnId};
 use crate::txn::Txn;
 
@@ -52,10 +53,6 @@ fn id(node: usize) -> MemberId {
 
 impl Fleet {
     fn new(seed: u64, members: usize, voters: usize) -> Self {
-        Self::of_format(1, seed, members, voters)
-    }
-
-    fn of_format(format: u32, seed: u64, members: usize, voters: usize) -> Self {
         let (nodes, events, history, decided, requests) = Default::default();
         let rng = fastrand::Rng::with_seed(seed);
         let mut fleet = Self {
@@ -76,7 +73,7 @@ impl Fleet {
             fleet: FleetId(1),
             member: id(0),
             member_info: member_info.clone(),
-            format,
+            format: FORMAT,
         });
         for node in 1..members {
             fleet.record(Control::Join { member: id(node), member_info: member_info.clone() });
@@ -526,7 +523,7 @@ fn a_node_that_a_decided_seal_would_close_out_says_that_it_is_blocked() {
 #[test]
 fn a_decree_passes_though_each_vote_takes_seconds_to_save() {
     for seed in 0..20 {
-        let mut fleet = Fleet::of_format(4, seed, 8, 7);
+        let mut fleet = Fleet::new(seed, 8, 7);
         fleet.save_time = 4 * SECOND;
         let request = fleet.propose(seed as usize % 8);
         assert_eq!(fleet.outcome(request), Ok(2), "seed {seed}");
@@ -535,7 +532,7 @@ fn a_decree_passes_though_each_vote_takes_seconds_to_save() {
 
 /// The outcome of force on the last voter of three.
 fn force_with_saves_of(save_time: Micros) -> Result<u64, Refusal> {
-    let mut fleet = Fleet::of_format(5, 1, 3, 3);
+    let mut fleet = Fleet::new(1, 3, 3);
     [1, 2].into_iter().for_each(|node| fleet.stop(node));
     fleet.run(10 * SECOND);
     fleet.save_time = save_time;

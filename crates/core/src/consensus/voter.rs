@@ -253,10 +253,7 @@ impl Voter {
         let was_absent = |it: &Answer| {
             it.run.follows_a_stop() && !self.known_runs.iter().any(|known| it.run.is_of(*known))
         };
-        if is_alone_with_the_lost
-            && fleet_state.format() >= 3
-            && quorum_round.answers.values().any(was_absent)
-        {
+        if is_alone_with_the_lost && quorum_round.answers.values().any(was_absent) {
             self.change_doubt(Doubt::after_absence, out);
         }
         is_alone_with_the_lost && self.vote.doubt.is_suspect()

@@ -4,7 +4,7 @@ use crate::engine::delivery::backpressure::on_ask_behind;
 use crate::engine::delivery::inbox::Way;
 use crate::engine::sync::repeats::Repeats;
 use crate::engine::{Action, Engine, Now, surroundings};
-use crate::fleet_state::{FORMAT, FleetState};
+use crate::fleet_state::{FORMAT, FleetState, OLDEST_LINKED_FORMAT};
 use crate::ids::{Address, FleetId, MemberId, Micros};
 use crate::wire::{
     Envelope, Message, Pulled, Purpose, Reply, Rest, Standing, VersionVector, reach,
@@ -23,6 +23,9 @@ pub const FOREIGN: &str = "it belongs to another fleet; if `meshrow init` ran on
 /// Why a fleet that this version cannot follow is ignored.
 const TOO_NEW: &str =
     "its fleet writes a format that this version of Meshrow does not understand; upgrade this node";
+
+/// Why a peer of an earlier release is ignored.
+pub const TOO_OLD: &str = "it runs 0.5.0 or earlier, at a format before 5; first run 0.5.0 on every node until status shows format 5, or else stop every node and start them all on this release";
 
 impl Engine {
     pub(super) fn on_frame(&mut self, now: Now, from: Address, frame: &[u8]) {
@@ -57,14 +60,16 @@ impl Engine {
     fn on_message(&mut self, now: Now, (from, member): (Address, MemberId), message: Message) {
         let steady = now.steady;
         match message {
-            // Gossip would bring the name to nodes that cannot read it.
-            Message::Overlay(_)
-                if !self.node.durable.is_empty() && !self.node.durable.can_record(from) => {}
             Message::Overlay(message) => {
                 self.node.overlay.on_message(steady, now.wall, from, message)
             }
             Message::VersionVector { summary, .. } if summary.format > FORMAT => {
                 self.node.out.act(Action::Rejected { from, reason: TOO_NEW });
+            }
+            Message::VersionVector { summary, .. }
+                if (1..OLDEST_LINKED_FORMAT).contains(&summary.format) =>
+            {
+                self.node.out.act(Action::Rejected { from, reason: TOO_OLD });
             }
             Message::VersionVector { summary, ask, reply } => {
                 self.handover.on_reply(member, reply.as_ref(), self.node.origin);
@@ -136,7 +141,7 @@ impl Engine {
                 self.anti_entropy.on_swapped(from, fragment.data.len());
                 self.swarms.on_swapped(&mut self.node, &mut self.inbox, steady, from, &fragment)
             }
-            Message::Offers(_) => {}
+            Message::Unused => {}
             Message::Sealable(point) => self.node.clone_detector.on_sealable(member, point),
             // A member that has yet to hear of an eviction passes on that machine's requests too.
             Message::Join(it) if it.member != member && self.node.durable.latest_eviction() > 0 => {
@@ -162,7 +167,6 @@ impl Engine {
                 }
             }
             Message::Position(answer) => {
-                self.starter().on_position((from, member), &answer);
                 self.freshness.on_position(&self.node, &self.consensus, now, member, answer)
             }
             Message::Reach(message) => self.on_reach(steady, from, message),
@@ -251,7 +255,6 @@ impl Engine {
         voter: MemberId,
         message: consensus::Message,
     ) {
-        self.starter().on_voters_word(member, &message);
         let is_moving = self.startup.is_moving(&self.node);
         // A member that has never started has cast no vote.
         if voter != self.node.member || !self.node.durable.has_started(voter) && !is_moving {

@@ -121,12 +121,9 @@ pub enum Event {
     /// The host gave up on an [`Action::Snapshot`]. The engine asks again if it still needs one.
     SnapshotFailed,
     /// The fleet has excluded this node's state from its history. The host has learnt that from a
-    /// donor's fleet state, or from a peer that refuses it as evicted.
+    /// donor's fleet state, or from a peer's refusal to connect.
     LeftOut,
-    /// This peer refuses to connect, and says that this node's member is retired. Version 0.4.0 says
-    /// so even from the other side of a fork.
-    TurnedAway(Address),
-    /// The fleet state of this member's snapshot shows that it has passed other decrees.
+    /// A handshake with this member has shown that it has passed other decrees.
     Forked(Address, MemberId),
     /// The answer to an [`Action::Serve`] or an [`Action::ServeStaged`].
     Served {
@@ -216,9 +213,6 @@ pub enum Action {
     },
     /// Keep sessions with these peers ready, in place of the last such list. It costs no frames.
     KeepOpen(Vec<Address>),
-    /// This retired member runs on in an older format. If its program is too old for the fleet's, refuse
-    /// it in the handshake. It could read no other proof of its retirement.
-    TurnAway(MemberId),
     /// Log and apply a peer's transaction, if the writer's fleet state finds it ready. The engine
     /// bounds the bytes that it has asked for and not yet seen committed.
     Apply(Txn),
@@ -269,8 +263,6 @@ pub enum Action {
     JoinAnew,
     /// Like `JoinAnew`, with the id of the member's successor.
     GoOnAs(MemberId),
-    /// Start another engine from the directory as it is.
-    Restart,
     /// The member is retired as this run asked, and the fleet has all that it held. Stop the node.
     Left,
     /// The state changed. It starts as `Waiting`.

@@ -13,7 +13,8 @@ const CHORES: Micros = 500 * MILLI;
 const STARTING_CHORES: Micros = 50 * MILLI;
 
 impl Engine {
-    /// Lets the simulator stand in for a node of version 0.4.0, which takes a stale peer's word after a boot.
+    /// Takes a stale peer's word after a boot. The simulator thus lets an old image begin a run, to
+    /// test the guards that come after this one.
     pub fn skip_voters_after_boot(&mut self) {
         self.node.reboot = None;
     }
@@ -25,7 +26,6 @@ impl Engine {
             self.inbox.expire(steady, self.anti_entropy.is_gaining(steady), &mut self.node.out);
             self.review_state(now);
             self.follow_order(now);
-            self.review_refusal();
             self.spreading.review_pruning(&mut self.node, &self.anti_entropy, steady);
             self.repeats.step(&mut self.node, steady);
             if self.node.is_ready() {

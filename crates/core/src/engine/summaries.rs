@@ -2,8 +2,8 @@
 
 use crate::engine::startup::PeerVerdict;
 use crate::engine::{Action, Engine, FORKED, Now, State, surroundings};
-use crate::fleet_state::{FleetState, Line};
-use crate::ids::{Address, MemberId, Micros, OriginId};
+use crate::fleet_state::Line;
+use crate::ids::{Address, MemberId, Micros};
 use crate::wire::{Message, Purpose, Reply, Standing, Tag, VersionVector};
 
 /// How many of the nearest peers are asked whether they could give a snapshot.
@@ -23,7 +23,7 @@ impl Engine {
             return;
         }
         if self.node.durable.is_retired(sender) && self.node.is_ready() {
-            self.tell_of_retirement((from, sender), &summary, reply.as_ref());
+            self.node.out.send(from, Message::Disowned { member: sender, retired: true });
         }
         self.starter().answer_summary((from, sender), &summary, ask, reply.is_some());
         let reply = reply.filter(|reply| reply.tag.is_of(self.node.origin));
@@ -43,45 +43,11 @@ impl Engine {
         if verdict == PeerVerdict::TooEarly || is_giving_way && !forked {
             return;
         }
-        // So would a peer that can know of no retirement.
-        if self.fork.needs_proof(&self.node)
-            && self.node.durable.decree_digest(summary.decree) == Some(summary.decree_digest)
-        {
-            return;
-        }
         let around = surroundings(&self.inbox, &self.node.nearest, &self.node, &self.startup);
         if self.anti_entropy.on_summary(now.steady, from, summary, &around) {
             self.look_for_donors(now.steady, from);
         }
         self.review_state(now);
-    }
-
-    /// A peer in an older format may run version 0.4.0, which drops this fleet's summaries and
-    /// snapshots. It would go on answering. But it also believes any peer, even across a fork. So it is
-    /// told only once an answer, which cannot be from before the two met, has shown no fork.
-    fn tell_of_retirement(
-        &mut self,
-        peer: (Address, MemberId),
-        its: &VersionVector,
-        reply: Option<&Reply>,
-    ) {
-        let ((from, member), held) = (peer, &self.node.durable);
-        let is_older = its.format < held.format() && held.has_format_5();
-        if is_older && its.standing != Standing::Outsider && !self.fork.overrules(member) {
-            // With the same decrees, one that had come as far would have this format.
-            if its.decree >= held.decree_number() || self.fork.is_forked_from(&self.node, peer, its)
-            {
-                return;
-            }
-            let tag = Tag::new(OriginId(!self.node.origin.0), Purpose::Exchange);
-            if reply.is_none_or(|it| it.tag != tag) {
-                let summary = VersionVector::of(&FleetState::default(), Standing::Outsider);
-                let question = Message::VersionVector { summary, ask: Some(tag), reply: None };
-                return self.node.out.send(from, question);
-            }
-            self.node.out.act(Action::TurnAway(member));
-        }
-        self.node.out.send(from, Message::Disowned { member, retired: true });
     }
 
     /// A retired member's own writes stay out of the fleet's history, since they are frozen. But it may
@@ -153,17 +119,10 @@ impl Engine {
         self.node.out.act(Action::Rejected { from, reason: FORKED });
     }
 
-    /// Nothing but the order may come, since version 0.4.0 does not answer a side with a newer format.
+    /// The order is enough, so this does not wait for the kept side to disown the node.
     pub(super) fn follow_order(&mut self, now: Now) {
         if let Some(donor) = self.fork.ordered_donor(&self.node) {
             self.on_disowned(now, donor, true);
-        }
-    }
-
-    /// An expelled run never answers again, so going back to its own side takes a new one.
-    pub(super) fn review_refusal(&mut self) {
-        if self.fork.is_refusal_void(&self.node) {
-            self.node.out.act(Action::Restart);
         }
     }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{FleetState, Member};
 use crate::control::{Admission, Candidate};
-use crate::ids::{Address, HlcTimestamp, MemberId, OriginId};
+use crate::ids::{HlcTimestamp, MemberId, OriginId};
 
 /// A member's latest admission. The next seal forgets it, since the member has started by then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,11 +77,6 @@ impl FleetState {
             .filter(move |(id, it)| !self.is_replaced(*id) || may_run(*id) && is_apart(it))
     }
 
-    /// Whether every member could read this address.
-    pub fn can_record(&self, address: Address) -> bool {
-        self.has_format_4() || !address.is_name()
-    }
-
     /// What a decree must say to give a node its place, unless it has that or is retired.
     pub fn admission(&self, candidate: &Candidate) -> Option<Admission> {
         let Candidate { member: id, member_info, origin, has_data } = candidate;
@@ -101,7 +96,7 @@ impl FleetState {
         // A member's id at another address is a clone's, until a start has moved the member there.
         let is_clone =
             self.member(*id).is_some_and(|it| it.member_info.address != member_info.address);
-        (!has_place && !is_clone && self.can_record(member_info.address) && !self.is_retired(*id))
+        (!has_place && !is_clone && !self.is_retired(*id))
             .then(|| Admission { candidate: candidate.clone(), replaces })
     }
 

@@ -14,19 +14,22 @@ use crate::ids::{MemberId, OriginId};
 /// Format 1 is that of version 0.1.0.
 pub const FORMAT: u32 = 6;
 
+/// A node links with the previous release only in a fleet of this format. A fleet of an older one can
+/// run only this program, so the messages of this format are sent in every fleet.
+pub const OLDEST_LINKED_FORMAT: u32 = 5;
+
 impl FleetState {
     /// The newest format that members may write; zero in an empty fleet state.
     pub fn format(&self) -> u32 {
         self.decreed.format
     }
 
-    /// Whether fleet states keep landmarks, and members send the messages that report and mend
-    /// forks.
+    /// Whether fleet states keep landmarks.
     pub fn has_landmarks(&self) -> bool {
         self.format() >= 3
     }
 
-    /// Whether members may use the messages, decrees and rules that format 4 added.
+    /// Whether members may use the decrees and rules that format 4 added.
     pub fn has_format_4(&self) -> bool {
         self.format() >= 4
     }
@@ -55,7 +58,7 @@ impl FleetState {
     }
 
     /// Whether a member's latest run has not said that it understands this program's format.
-    pub fn may_run_older_release(&self, id: MemberId) -> bool {
+    fn may_run_older_release(&self, id: MemberId) -> bool {
         self.format() < FORMAT
             && self.members.get(&id).is_some_and(|it| self.understood_by(it) < FORMAT)
     }

@@ -18,7 +18,7 @@ impl FleetState {
         self.may_seat(seats) && self.voters().len() < seats
     }
 
-    /// Whether the fleet may choose this many voters. Earlier releases would unseat one of two.
+    /// Whether the fleet may choose this many voters. The rules of a pair came with format 4.
     pub fn may_seat(&self, voters: usize) -> bool {
         voters != 2 || self.has_format_4()
     }

@@ -217,7 +217,7 @@ pub enum Message {
     WillYouSend(TxnId),
     /// No, if the author lacks it or is an expelled node itself.
     WillSend(TxnId, bool),
-    /// In place of `Who`, from a node that has no use for this image. Since format 4.
+    /// In place of `Who`, from a node that has no use for this image.
     WhoElse(ImageId),
 }
 

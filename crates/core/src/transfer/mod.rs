@@ -52,8 +52,6 @@ pub struct Site {
     pub neighbours: Vec<Address>,
     /// A member on the other side of a fork, if an operator has ordered this node over to that side.
     pub gives_way_to: Option<MemberId>,
-    /// Only a peer's refusal to connect has expelled it, so an offer must itself show that its state must go.
-    pub needs_proof: bool,
 }
 
 /// The most that a node sends of images, in bytes a second. Zero means no limit.
@@ -109,8 +107,6 @@ pub enum Output {
     },
     /// The image shows that this node's state cannot be kept, so it must stop answering.
     LeftOut,
-    /// Tell the engine, as `Event::Forked`.
-    Forked(Address, MemberId),
     /// The node is retired, but its state can be kept: do as for the engine's `Action::JoinAnew`.
     Rejoin,
     /// Every chunk is stored. Install the image, then call [`Transfer::on_finished`].
@@ -224,7 +220,7 @@ impl Transfer {
         let stand_ins = self.kept_side.addresses().filter(is_new);
         donors.extend(self.rng.choose_multiple(stand_ins, STAND_INS));
         let takes_any = expelled || held.is_empty();
-        let who = self.avoid.filter(|_| held.has_format_4()).map_or(Message::Who, Message::WhoElse);
+        let who = self.avoid.map_or(Message::Who, Message::WhoElse);
         let mut fetch = Fetch::new(now, donors, site, expelled, takes_any, &who, &mut self.out);
         // Only a whole image shows a copied disk whether it holds a branch.
         let takes_changes = !std::mem::take(&mut self.changes_failed) && !takes_any;
@@ -396,7 +392,7 @@ impl Transfer {
         let is_overruled = may_be_kept
             && fetch.site.gives_way_to.is_some_and(|it| offer.fleet_state.member(it).is_some());
         let expelled = fetch.expelled || self.state == State::Expelled || is_overruled;
-        let plan = offer.plan(held, self.me, expelled && !fetch.site.needs_proof);
+        let plan = offer.plan(held, self.me, expelled);
         let is_forked = held.has_forked(&offer.fleet_state);
         // The member that gave the order may have left its side since.
         let is_ordered_side = is_overruled || is_forked && may_be_kept;
@@ -412,15 +408,7 @@ impl Transfer {
             _ if self.own.as_ref().is_some_and(|own| own.id == offer.id) => false,
             // It would join the side that it has been ordered to leave, as a new member.
             _ if expelled && fetch.site.gives_way_to.is_some() && !is_ordered_side => false,
-            // A node of 0.4.0 that has retired this one says only that, and nothing of the fork.
-            Install::Refuse(Install::FORKED) if offer.fleet_state.is_retired(self.me) => {
-                let owner = offer.fleet_state.member(offer.owner);
-                self.out
-                    .extend(owner.map(|it| Output::Forked(it.member_info.address, offer.owner)));
-                false
-            }
             Install::Refuse(_) => false,
-            Install::Merge(_) if fetch.site.needs_proof => false,
             Install::Merge(_) => offer.fleet_state.is_ahead_anywhere(held),
             Install::Replace
                 if !expelled

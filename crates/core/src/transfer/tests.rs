@@ -171,7 +171,6 @@ impl Net {
             region: self.nodes[at].region.to_string(),
             neighbours,
             gives_way_to: None,
-            needs_proof: false,
         };
         (donors.into_iter().map(address).collect(), site)
     }
@@ -241,7 +240,7 @@ impl Net {
                 }
                 Output::Failed => self.plan(SECOND, at, Happening::Start),
                 Output::Drop(_) => {}
-                Output::LeftOut | Output::Forked(..) | Output::Rejoin => {
+                Output::LeftOut | Output::Rejoin => {
                     panic!("an empty node was left out")
                 }
             }

@@ -1,13 +1,13 @@
 //! Peers that are outside an engine's fleet, or on another side of it.
 
 use meshrow_core::control::{Control, MemberInfo};
-use meshrow_core::engine::{Action, Boot, Engine, Event, Now, REPLACED_GRACE};
+use meshrow_core::engine::{Action, Boot, Engine, Event, Now, REPLACED_GRACE, TOO_OLD};
 use meshrow_core::fleet_state::{FORMAT, FleetState};
 use meshrow_core::ids::{FleetId, MemberId, OriginId, SECOND, TxnId};
 use meshrow_core::overlay::Overlay;
 use meshrow_core::replica::mark::Assurance;
 use meshrow_core::txn::Txn;
-use meshrow_core::wire::{Envelope, Message};
+use meshrow_core::wire::{Envelope, Message, Purpose, Standing, Tag, VersionVector};
 
 use crate::fleet::addr;
 
@@ -62,11 +62,33 @@ fn only_a_node_of_the_same_fleet_can_push() {
 }
 
 #[test]
-fn an_order_to_give_way_is_sent_only_in_a_format_that_has_it() {
-    let sends_order = |format| {
-        let mut engine = founder(format);
-        engine.overrule(NOW, MemberId(2), addr(1));
-        std::iter::from_fn(|| engine.poll()).any(|it| matches!(it, Action::Send { .. }))
+fn a_summary_of_an_older_format_is_refused_and_a_node_never_sends_one() {
+    let answers_to = |own, format| {
+        let mut engine = founder(own);
+        while engine.poll().is_some() {}
+        let summary =
+            VersionVector { format, ..VersionVector::of(&FleetState::default(), Standing::Ready) };
+        let ask = Some(Tag::new(OriginId(3), Purpose::Exchange));
+        let message = Message::VersionVector { summary, ask, reply: None };
+        let frame = Envelope { fleet: FleetId(1), member: MemberId(2), message }.encode();
+        engine.handle(NOW, Event::Frame { from: addr(1), frame });
+        let answers = std::iter::from_fn(|| engine.poll()).filter_map(|action| match action {
+            Action::Rejected { reason, .. } => Some(Err(reason)),
+            Action::Send { frame, .. } => match Envelope::decode(&frame).unwrap().message {
+                Message::VersionVector { summary, reply: Some(_), .. } => Some(Ok(summary.format)),
+                _ => None,
+            },
+            _ => None,
+        });
+        answers.collect::<Vec<_>>()
     };
-    assert_eq!([2, 3].map(sends_order), [false, true]);
+    for own in 1..=FORMAT {
+        for format in 1..5 {
+            assert_eq!(answers_to(own, format), [Err(TOO_OLD)]);
+        }
+        // Zero comes from an empty node of 0.5.0.
+        for format in [0, 5, 6] {
+            assert_eq!(answers_to(own, format), [Ok(own.max(5))]);
+        }
+    }
 }

@@ -262,7 +262,6 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
                 stored.unwrap_or_else(|error| self.give_up(image, "keep", &error));
             }
             Output::LeftOut => self.context.run.emit(Event::LeftOut),
-            Output::Forked(at, member) => self.context.run.emit(Event::Forked(at, member)),
             Output::Rejoin => drop(self.context.run.perform(Action::JoinAnew)),
             Output::Install(image) => self.install(image),
             Output::Failed => {

@@ -10,7 +10,7 @@ use std::io;
 
 use meshrow_core::control::MemberInfo;
 use meshrow_core::engine::{
-    Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, REPLACED_GRACE, State,
+    Action, Boot, Channel, Engine, Event, FOREIGN, FORKED, Lane, REPLACED_GRACE, State, TOO_OLD,
     answer_roll_call, refuse_repeat,
 };
 use meshrow_core::ids::{Address, FleetId, MILLI, MemberId, Micros, NodeKey, SECOND};
@@ -192,8 +192,11 @@ impl Host {
                     self.node.change_gate(Gate::evicted);
                     running.handle(Event::LeftOut);
                 }
-                Some((peer, Refusal::Retired(member))) if member == running.member.0 => {
-                    running.handle(Event::TurnedAway(peer));
+                Some((_, Refusal::Retired(member))) if member == running.member.0 => {
+                    running.handle(Event::LeftOut);
+                }
+                Some((peer, refusal @ (Refusal::Outdated | Refusal::LeftBehind))) => {
+                    self.node.note_estranged(peer, &refusal.explain("it", "this node"));
                 }
                 Some((peer, Refusal::Forked(member))) => {
                     running.handle(Event::Forked(peer, MemberId(member)));
@@ -308,11 +311,8 @@ impl Host {
     fn perform_all(&mut self) {
         let Some(running) = &mut self.running else { return };
         if std::mem::take(&mut running.is_judge_outdated) {
-            self.has_new_judge |= self.node.judge_peers_by(
-                running.engine.fleet_state(),
-                running.member,
-                &running.turned_away,
-            );
+            self.has_new_judge |=
+                self.node.judge_peers_by(running.engine.fleet_state(), running.member);
             if running.engine.fleet_state().is_evicted(running.member) {
                 self.node.change_gate(Gate::evicted);
             }
@@ -369,9 +369,6 @@ impl Host {
                     };
                     self.transport.send(to, lane, frame);
                 }
-                Some(Action::TurnAway(member)) => {
-                    running.is_judge_outdated |= running.turned_away.insert(member);
-                }
                 Some(Action::Left) => has_left = true,
                 Some(Action::KeepOpen(peers)) => self.transport.keep_open(&peers),
                 // The gate must first know why, or it would report a fault.
@@ -393,7 +390,7 @@ impl Host {
                     self.node.on_operator_message(from, &payload);
                 }
                 Some(Action::Rejected { from, reason }) => {
-                    if [FORKED, FOREIGN].contains(&reason) {
+                    if [FORKED, FOREIGN, TOO_OLD].contains(&reason) {
                         self.node.note_estranged(from, reason);
                     }
                     let now = self.clock.now().steady;
@@ -415,7 +412,6 @@ impl Host {
                     | Action::SaveVote(_)
                     | Action::JoinAnew
                     | Action::GoOnAs(_)
-                    | Action::Restart
                     | Action::Snapshot { .. }
                     | Action::Sequel(_)
                     | Action::Publish

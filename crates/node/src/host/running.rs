@@ -46,8 +46,6 @@ pub(crate) struct Running {
     pub(super) is_first_run: bool,
     /// The keys, the decrees or the ticket may have changed since the transport got its judge.
     pub is_judge_outdated: bool,
-    /// The members of each `Action::TurnAway`.
-    pub(super) turned_away: BTreeSet<MemberId>,
     pub(super) deciding: Waiting<Result<u64, Refusal>>,
 }
 
@@ -73,7 +71,6 @@ impl Running {
             has_given_notice: None,
             is_first_run: false,
             is_judge_outdated: true,
-            turned_away: BTreeSet::new(),
             deciding: Waiting::new(),
         }
     }

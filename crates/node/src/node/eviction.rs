@@ -123,17 +123,10 @@ impl Node {
 
     /// Tells the transport whom to talk to. Only the engine's thread may, so that no older word wins.
     /// Says whether the new judge asks for more than the fleet's secret.
-    pub(crate) fn judge_peers_by(
-        &self,
-        fleet_state: &FleetState,
-        me: MemberId,
-        turned_away: &BTreeSet<MemberId>,
-    ) -> bool {
+    pub(crate) fn judge_peers_by(&self, fleet_state: &FleetState, me: MemberId) -> bool {
         let (transport, ticket) = (&self.0.transport, self.0.ticket.lock());
-        let mut judge = ticket::judge(fleet_state, (me, transport.public_key()), ticket.as_ref());
-        judge.outdated =
-            turned_away.iter().filter_map(|id| Some((fleet_state.key_of(*id)?, *id))).collect();
-        let is_new = judge.has_list();
+        let judge = ticket::judge(fleet_state, (me, transport.public_key()), ticket.as_ref());
+        let is_new = judge.is_choosy();
         // A node that has set its damaged files aside still knows whom it trusted.
         if is_new || !fleet_state.is_empty() {
             transport.set_judge(Some(Box::new(judge)));

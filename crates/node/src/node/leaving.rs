@@ -50,8 +50,8 @@ impl Node {
     }
 
     pub(super) fn explain(&self, refusal: Refusal) -> ApiError {
-        if !self.0.disk.with_fleet_state(|it| it.is_empty() || it.has_format_4()) {
-            let why = "nothing changed: leaving needs the fleet's format 4, so first upgrade every node. \
+        if !self.0.disk.with_fleet_state(|it| it.is_empty() || it.has_format_5()) {
+            let why = "nothing changed: leaving needs the fleet's format 5, so first upgrade every node. \
                        Or stop this one, and retire it from another";
             return ApiError::new(Code::Conflict, why);
         }

@@ -203,7 +203,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn note_estranged(&self, peer: Address, reason: &'static str) {
+    pub(crate) fn note_estranged(&self, peer: Address, reason: &str) {
         *self.0.estranged.lock() =
             Some((format!("this node ignores the peer {peer}: {reason}"), Instant::now()));
     }

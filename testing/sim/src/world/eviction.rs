@@ -66,11 +66,7 @@ impl World {
             self.later(from, delay, Step::Engine(forked));
         } else if is_out && own.is_none() {
             self.count("connection: tells a node that it is out");
-            let event = match its {
-                Some(Distrust::Evicted) => Event::LeftOut,
-                _ => Event::TurnedAway(address(to)),
-            };
-            self.later(from, delay, Step::Engine(event));
+            self.later(from, delay, Step::Engine(Event::LeftOut));
         }
         let is_retired = matches!(its, Some(Distrust::Retired(_)));
         if (own.is_none() || sees_fork) && is_retired && self.is_across_fork(from, to) {
@@ -86,8 +82,7 @@ impl World {
 
     fn is_across_fork(&self, retired: Host, judge: Host) -> bool {
         let side = self.disk(retired).fleet_state.side_of(self.disk(retired).member);
-        !self.settings.handshakes_hide_forks
-            && side.is_some_and(|it| self.disk(judge).fleet_state.is_retired_across_fork(it))
+        side.is_some_and(|it| self.disk(judge).fleet_state.is_retired_across_fork(it))
     }
 
     /// The operator gives one only where the manual calls for it: to a node that is empty, or whose key is

@@ -189,10 +189,6 @@ impl World {
             Step::Engine(event) => self.handle(host, event),
             Step::Tick(at) if at == self.run_mut(host).tick_at => self.tick(host),
             Step::Tick(_) => {}
-            Step::Restart => {
-                self.kill(host);
-                self.boot(host);
-            }
             Step::JoinAnew(member) => self.join_anew(host, member),
             Step::Prepared => self.on_prepared(host),
             Step::Sync => self.sync(host),
@@ -311,7 +307,6 @@ impl World {
             }
             Action::Sequel(txns) => self.later(host, HANDOFF, Step::Snapshots(Chore::Sequel(txns))),
             Action::Publish => self.later(host, HANDOFF, Step::Snapshots(Chore::Publish)),
-            Action::Restart => self.later(host, HANDOFF, Step::Restart),
             Action::Left => self.later(host, 0, Step::Left),
             Action::JoinAnew => self.later(host, HANDOFF, Step::JoinAnew(None)),
             Action::GoOnAs(member) => self.later(host, HANDOFF, Step::JoinAnew(Some(member))),
@@ -338,10 +333,7 @@ impl World {
             Action::Deliver { from, channel: Channel::Transfer, payload } => {
                 self.on_transfer_frame(host, from, &payload)
             }
-            Action::Deliver { .. }
-            | Action::KeepOpen(_)
-            | Action::TurnAway(_)
-            | Action::CatchingUp(_) => {}
+            Action::Deliver { .. } | Action::KeepOpen(_) | Action::CatchingUp(_) => {}
             Action::Rejected { reason: FORKED, .. } if !self.history.forks.is_empty() => {
                 self.count("fork: peer ignored")
             }

@@ -76,10 +76,8 @@ pub struct Settings {
     pub replaced_grace: Micros,
     pub silence_limit: Option<Micros>,
     pub waits_for_voters: bool,
-    /// Nodes boot as those of version 0.4.0 do. The others must survive the runs that images then begin.
+    /// Booted nodes skip their wait for most voters. The others must survive the runs that images then begin.
     pub takes_stale_word: bool,
-    /// As with version 0.4.0, a handshake shows no fork.
-    pub handshakes_hide_forks: bool,
     /// How many in a hundred of the crashes and restored disks take the machine's memory with them.
     pub reboots: u64,
     /// The operator vouches for every old or cloned disk, which the protocol must then survive.
@@ -113,7 +111,6 @@ impl Default for Settings {
             silence_limit: None,
             waits_for_voters: false,
             takes_stale_word: false,
-            handshakes_hide_forks: false,
             reboots: 0,
             trusts_images: true,
             trusts_disks: false,
@@ -174,7 +171,6 @@ enum Step {
     Sync,
     Prepared,
     JoinAnew(Option<MemberId>),
-    Restart,
     Prune,
     Left,
     Snapshots(transfer::Chore),

@@ -168,7 +168,6 @@ impl World {
                 self.run_mut(host).snapshots.transfer.on_bad_chunk(now, image);
             }
             Output::LeftOut => self.notify(host, Event::LeftOut),
-            Output::Forked(at, member) => self.notify(host, Event::Forked(at, member)),
             Output::Rejoin => {
                 self.count("node: retired, and rejoins with its writes");
                 self.later(host, MILLI, Step::JoinAnew(None));

@@ -41,8 +41,6 @@ pub struct Fork {
     order: Option<((Address, MemberId), Micros)>,
     /// The members that are to give way to this node: the time of day of each order, and until when.
     overruled: BTreeMap<MemberId, (Micros, Micros)>,
-    /// The latest peer to refuse this member as retired, if nothing else has expelled it.
-    turned_away_by: Option<Address>,
 }
 
 impl Fork {
@@ -63,37 +61,10 @@ impl Fork {
         (node.state == State::Expelled || self.is_on_other_side(peer)).then_some(peer.0)
     }
 
-    pub fn on_turned_away(&mut self, node: &Node, by: Address) {
-        let is_member = node.state != State::Expelled && node.durable.has_started(node.member);
-        if is_member || self.turned_away_by.is_some() {
-            self.turned_away_by = Some(by);
-        }
-    }
-
-    /// Whether only a refusal says that this member is retired. That may come from across a fork, so
-    /// the node stops answering, but keeps its state until a donor's decrees show that it must go.
-    pub fn needs_proof(&self, node: &Node) -> bool {
-        self.turned_away_by.is_some()
-            && self.order.is_none()
-            && !node.durable.is_retired(node.member)
-    }
-
-    /// Whether that refusal has proved to come from across a fork.
-    pub fn is_refusal_void(&self, node: &Node) -> bool {
-        self.needs_proof(node) && self.turned_away_by.is_some_and(|by| self.peers.contains_key(&by))
-    }
-
-    /// Whether an operator has ordered that member to this node's side.
-    pub fn overrules(&self, member: MemberId) -> bool {
-        self.overruled.contains_key(&member)
-    }
-
     pub fn is_on_other_side(&self, (from, sender): (Address, MemberId)) -> bool {
         self.peers.get(&from).is_some_and(|(member, _)| *member == sender)
     }
-}
 
-impl Fork {
     pub fn other_side(&self) -> impl Iterator<Item = (MemberId, Address)> {
         self.peers.iter().map(|(address, (member, _))| (*member, *address))
     }
@@ -111,7 +82,7 @@ impl Fork {
         (self.chosen_at, self.learned_at, self.order) = (at, now.steady, None);
         let is_choice =
             self.reported_side(node).next().is_some() || node.durable.has_followed_force(member);
-        if is_choice && node.durable.has_landmarks() {
+        if is_choice {
             self.overruled.insert(member, (at, now.steady + ORDER_LIFE));
             self.repeat_order(node, (address, member));
         }
@@ -151,7 +122,7 @@ impl Fork {
         // Whoever gave the order has started again, so its side may have given way instead.
         let is_ready = its.standing == Standing::Ready;
         self.order.take_if(|((at, by), _)| *at == from && *by != sender && is_ready);
-        if is_far_ahead_of(node, its) && node.is_ready() && node.durable.has_landmarks() {
+        if is_far_ahead_of(node, its) && node.is_ready() {
             let line = node.durable.line_at(its.decree);
             line.into_iter().for_each(|line| node.out.send(from, Message::Line(line)));
         }

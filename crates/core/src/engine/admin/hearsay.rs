@@ -52,7 +52,7 @@ impl Hearsay {
 
     pub fn pass_on(&mut self, node: &mut Node, now: Micros, met: &Peers) {
         self.0.retain(|_, (_, until)| now < *until);
-        if self.0.is_empty() && met.is_empty() || !node.is_ready() || !node.durable.has_format_5() {
+        if self.0.is_empty() && met.is_empty() || !node.is_ready() {
             return;
         }
         let all = self.with(met, &node.durable);

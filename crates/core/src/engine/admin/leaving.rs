@@ -76,7 +76,7 @@ impl Leaving {
     ) {
         let refusal = match () {
             () if !node.has_voice() || self.wish.is_some() => Refusal::Busy,
-            () if !node.durable.has_format_4() => Refusal::Stale,
+            () if !node.durable.has_format_5() => Refusal::Stale,
             () if node.durable.members().nth(1).is_none() => Refusal::NobodyStays,
             () => {
                 let expires = now.saturating_add(timeout);
@@ -217,7 +217,7 @@ impl Leaving {
         now: Micros,
         wish: &mut Wish,
     ) {
-        if node.durable.has_format_5() && node.durable.voters().contains(&node.member) {
+        if node.durable.voters().contains(&node.member) {
             (wish.awaits_successors, wish.has_resigned) = (true, true);
             set_resigned(node, true);
         } else if std::mem::take(&mut wish.awaits_successors) {

@@ -323,13 +323,6 @@ impl Maintenance {
             [sole] if !current.contains(&sole) => {
                 seated.extend(current.iter().take(MAX_VOTERS - 1));
             }
-            // An older release waits for its turn, so it is put first. A pair keeps its order.
-            [sole]
-                if fleet_state.may_run_older_release(sole)
-                    && matches!(fleet_state.voters(), [first, _, _, ..] if *first != sole) =>
-            {
-                seated.extend(current.iter().filter(|id| **id != sole));
-            }
             [sole] if sole != self.me || !self.has_all_votes => return None,
             _ => {}
         }

@@ -94,7 +94,7 @@ impl VoterLinks {
             }
         }
         let is_unlinked = |id| is_overdue(&self.unlinked, id, now);
-        if !node.durable.has_format_4() || !is_unlinked(to) || !message.may_be_relayed() {
+        if !is_unlinked(to) || !message.may_be_relayed() {
             return None;
         }
         let mut voters = node.durable.voters().to_vec();

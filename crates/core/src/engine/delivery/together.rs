@@ -93,7 +93,6 @@ impl Together {
             && self.0.len() < MAX_WATCHED
             && !self.0.contains_key(&fragment.id)
             && node.is_ready()
-            && node.durable.has_format_4()
         {
             let (sample, until) = ([(node.origin, false)].into(), now + LONGEST);
             let watched = Watched {

@@ -23,7 +23,7 @@ impl Node {
         let time = self.clocks().wall(now);
         let differs = level_at.max(time).abs_diff(self.durable.level_at().max(time)) > AGREEMENT;
         let is_news = std::mem::replace(&mut self.level_at, level_at) != level_at;
-        if is_news && differs && self.durable.format() >= 2 {
+        if is_news && differs {
             self.out.act(Action::Author(Control::Level(level_at)));
         }
     }

@@ -9,19 +9,9 @@ use crate::wire::{Message, Purpose, Reply, Standing, Tag, VersionVector};
 
 impl Node {
     pub fn send_summary(&mut self, to: Address, ask: Option<Purpose>, reply: Option<Reply>) {
-        self.send_summary_as(self.runs_as_member(), to, ask, reply);
-    }
-
-    pub fn send_summary_as(
-        &mut self,
-        is_ready: bool,
-        to: Address,
-        ask: Option<Purpose>,
-        reply: Option<Reply>,
-    ) {
         let is_routine = ask.or(reply.as_ref().map(|it| it.tag.purpose)) == Some(Purpose::Routine);
         let ask = ask.map(|purpose| Tag::new(self.origin, purpose));
-        let summary = self.summary(is_ready);
+        let summary = self.summary(self.runs_as_member());
         let message = match is_routine {
             true => Message::Abridged { summary: summary.into(), ask, reply },
             false => Message::VersionVector { summary, ask, reply },
@@ -32,7 +22,7 @@ impl Node {
     /// How a running node that has no doubts asks a neighbour.
     pub fn usual_purpose(&self) -> Purpose {
         let is_long = self.durable.origins().len() >= WORTH_ABRIDGING;
-        if is_long && self.durable.has_format_4() { Purpose::Routine } else { Purpose::Exchange }
+        if is_long { Purpose::Routine } else { Purpose::Exchange }
     }
 
     pub fn summary(&self, is_ready: bool) -> VersionVector {

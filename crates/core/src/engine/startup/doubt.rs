@@ -7,12 +7,11 @@
 use super::gate::ALONE;
 use super::vouchers::Group;
 use super::{Obstacle, Starter};
-use crate::consensus::{self, majority};
+use crate::consensus::majority;
 use crate::fleet_state::Member;
 use crate::ids::{Address, MemberId, Micros, SECOND};
 use crate::replica::mark::Mark;
 use crate::replica::trust::DiskTrust;
-use crate::wire::{Message, freshness};
 
 /// How long the rest of its region and of the voters have to show that they hold more.
 const PATIENCE: Micros = 3 * SECOND;
@@ -110,56 +109,7 @@ impl Starter<'_> {
     }
 
     fn has_booted(&self, id: MemberId) -> bool {
-        let mut ids = [id].into_iter().chain(self.node.durable.stand_in_for(id));
-        self.word_on_boot(id).unwrap_or_else(|| ids.any(|it| self.startup.lost_power.contains(&it)))
-    }
-
-    fn word_on_boot(&self, id: MemberId) -> Option<bool> {
-        self.startup.gate.as_ref()?.has_booted(id, &self.node.durable)
-    }
-
-    /// A peer of version 0.4.0 does not say whether it has booted, but a voter's answer shows a power cut.
-    /// That may be long past, so a voter is asked only after it has shown a run that has never been fresh.
-    /// The answer then comes from that run, or from a later one.
-    pub(super) fn probe_older_voters(&mut self) {
-        if self.node.durable.has_format_5()
-            || self.startup.gate.is_none()
-            || !self.lacks_voters_after_boot()
-        {
-            return;
-        }
-        for voter in self.node.durable.voters().to_vec() {
-            if !self.has_heard(voter) || self.word_on_boot(voter).is_some() {
-                continue;
-            }
-            for to in [voter].into_iter().chain(self.node.durable.stand_in_for(voter)) {
-                if let Some(address) = self.startup.never_fresh.get(&to) {
-                    let message = consensus::Message::probe(self.node.origin.0);
-                    self.node.out.send(*address, Message::Consensus { to, message });
-                }
-            }
-        }
-    }
-
-    pub fn on_position(&mut self, peer: (Address, MemberId), answer: &freshness::Answer) {
-        let is_for_this_run = answer.question.run == self.node.origin.0 as u32;
-        if is_for_this_run && answer.stale.is_none_or(|stale| stale > answer.time.steady) {
-            self.on_never_fresh(peer);
-        }
-    }
-
-    pub(super) fn on_never_fresh(&mut self, (from, member): (Address, MemberId)) {
-        let held = &self.node.durable;
-        let is_at_home = held.is_home_of(held.idle_twin(member).unwrap_or(member), from);
-        if self.startup.gate.is_some() && !held.has_format_5() && is_at_home {
-            self.startup.never_fresh.insert(member, from);
-        }
-    }
-
-    pub fn on_voters_word(&mut self, voter: MemberId, message: &consensus::Message) {
-        if message.shows_power_cut(self.node.origin.0) {
-            self.startup.lost_power.insert(voter);
-        }
+        self.startup.gate.as_ref().is_some_and(|it| it.has_booted(id, &self.node.durable))
     }
 
     /// The members that it may have to wait for, and that have yet to answer.

@@ -78,7 +78,6 @@ impl Starter<'_> {
     }
 
     pub fn ask_witnesses(&mut self) {
-        self.probe_older_voters();
         let unheard = match &self.startup.gate {
             Some(gate) if !self.node.durable.has_started(self.node.member) => {
                 gate.unheard_by_newcomer(&self.node.durable)
@@ -216,11 +215,7 @@ impl Starter<'_> {
             }
             _ => passage,
         };
-        let is_too_early = !self.node.durable.is_empty()
-            && !self.node.durable.can_record(self.node.member_info.address);
-        let may_start = fleet
-            .and(if is_too_early { Err(Obstacle::NameTooEarly) } else { Ok(()) })
-            .and_then(|()| self.advance_move(now, &passage).map_or(Ok(()), Err));
+        let may_start = fleet.and_then(|()| self.advance_move(now, &passage).map_or(Ok(()), Err));
         let obstacle = match (passage, may_start, self.node.clone_detector.former_address()) {
             (Passage::Expelled, ..) => return State::Expelled,
             (Passage::Closed(_), ..) if self.node.is_rival_copy => Obstacle::RivalCopy,

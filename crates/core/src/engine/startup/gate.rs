@@ -221,9 +221,8 @@ impl Gate {
         self.targets.values().any(|it| it.member == member && it.has_booted == Some(false))
     }
 
-    /// `None` if the member has not said.
-    pub fn has_booted(&self, member: MemberId, held: &FleetState) -> Option<bool> {
-        self.originals(member, held).filter_map(|it| it.has_booted).max()
+    pub fn has_booted(&self, member: MemberId, held: &FleetState) -> bool {
+        self.originals(member, held).any(|it| it.has_booted == Some(true))
     }
 
     pub fn is_running(&self, member: MemberId) -> bool {

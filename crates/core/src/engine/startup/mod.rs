@@ -19,8 +19,6 @@ mod seeds;
 mod vacancies;
 mod vouchers;
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use self::gate::Gate;
 use self::moved::MovedDisk;
 pub use self::obstacle::Obstacle;
@@ -52,10 +50,6 @@ pub struct Startup {
     shown_elsewhere: Option<Mark>,
     waits_for_voters: bool,
     vouchers: Vouchers,
-    /// The peers that have shown a run which had yet to be fresh, and where each answered.
-    never_fresh: BTreeMap<MemberId, Address>,
-    /// The voters of version 0.4.0 among those that have then shown a power cut.
-    lost_power: BTreeSet<MemberId>,
     tenants: Tenants,
     is_member: bool,
     /// Whether the directory held a fleet's data when this run began.
@@ -108,8 +102,6 @@ impl Startup {
             shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(fleet_state)),
             waits_for_voters: boot.waits_for_voters && !matches!(assurance, Assurance::Operator(_)),
             vouchers: Vouchers::default(),
-            never_fresh: BTreeMap::new(),
-            lost_power: BTreeSet::new(),
             tenants: Tenants::new(),
             is_member,
             came_with_data,

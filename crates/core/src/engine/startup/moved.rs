@@ -89,7 +89,7 @@ impl Starter<'_> {
             (Passage::Closed(Obstacle::Behind), _) => Obstacle::Behind,
             _ if !held.has_history(self.node.member) => self.give_up_id(Action::JoinAnew),
             _ if self.startup.answering().is_empty() => Obstacle::MayBeClone(home),
-            // Were it to join anew, nothing would keep an earlier release from seating its old member.
+            // A fleet state of an older format cannot record a move.
             _ if !held.has_format_4() && !held.is_replaced(self.node.member) => {
                 Obstacle::MoveTooEarly(home)
             }

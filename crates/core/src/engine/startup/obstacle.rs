@@ -60,10 +60,6 @@ pub enum Obstacle {
         "its member last ran at {0}, so it could be a clone, and a fleet before format 4 cannot agree to a move; if the disk was moved and not cloned, start it once with --trust-disk"
     )]
     MoveTooEarly(Address),
-    #[error(
-        "it advertises a DNS name, which needs a fleet of format 4; advertise an IP address until every node is upgraded"
-    )]
-    NameTooEarly,
 }
 
 impl Obstacle {

@@ -50,27 +50,14 @@ impl Starter<'_> {
                     .then(|| self.judge_holdings(sender, summary))
                     .flatten(),
             });
-            if self.node.durable.has_format_4()
-                && ask.is_some()
+            if ask.is_some()
                 && self.node.runs_as_member()
                 && self.node.durable.has_started(sender)
                 && summary.held.iter().any(|(origin, _)| self.node.durable.version(*origin) == 0)
             {
                 self.node.out.send(from, Message::Sealable(self.node.durable.sealable()));
             }
-            // Before format 4, a moved disk gives up its id once most voters are ready to admit another.
-            // A voter that has yet to recover its votes is not, and may be waiting for that member.
-            let is_voter = self.node.durable.voters().contains(&self.node.member);
-            let is_unable = former_home.is_some()
-                && is_voter
-                && !self.consensus.recovered()
-                && !self.node.durable.has_format_4();
-            self.node.send_summary_as(
-                self.node.runs_as_member() && !is_unable,
-                from,
-                ask_back,
-                reply,
-            );
+            self.node.send_summary(from, ask_back, reply);
         }
     }
 
@@ -114,9 +101,6 @@ impl Starter<'_> {
         self.startup.alone &= summary.standing == Standing::Outsider;
         if reply.is_some() && summary.standing != Standing::Outsider {
             self.timers.on_members_answer(now);
-        }
-        if reply.is_some() && summary.standing == Standing::Starting {
-            self.on_never_fresh((from, sender));
         }
         if seeks_vouchers {
             self.startup.vouchers.on_summary(sender, summary, self.node.origin);

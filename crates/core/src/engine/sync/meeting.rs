@@ -127,7 +127,7 @@ impl Meeting {
         // After a split of many sides, one snapshot follows another.
         let step = self.own.take().map_or(0, |(own, _)| own.step.next_multiple_of(2));
         let step = self.list(now).map(|it| it.step & !1).fold(step, Ord::max);
-        if node.is_ready() && node.durable.has_format_4() {
+        if node.is_ready() {
             let donor = self.choice(now, step).filter(|_| has_rivals).unwrap_or(donors[0]);
             let last = TxnId { origin: node.origin, version: node.durable.version(node.origin) };
             self.own = Some((Merger { last, step, donor, beat: 0, age_millis: 0 }, Micros::MAX));

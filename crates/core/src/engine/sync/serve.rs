@@ -30,7 +30,6 @@ pub struct Server {
     swapping: BTreeMap<u64, Address>,
     feeds: Feeds,
     requests: u64,
-    has_format_4: bool,
     /// For each origin, the version after which the log may lack something: a pull for it found
     /// nothing, and none has been served since.
     gone: BTreeMap<OriginId, u64>,
@@ -60,7 +59,6 @@ impl Server {
         (held, inbox): (&FleetState, &Inbox),
         out: &mut Outbox,
     ) {
-        self.has_format_4 = held.has_format_4();
         let has_place = self.feeds.has_place(now, from);
         // Reading a large transaction takes too long to do it only to turn the asker away.
         let lacks_much = |(_, lacked): &(_, Vec<Range<u32>>)| {
@@ -176,14 +174,12 @@ impl Server {
     ) {
         let bytes: usize = fragments.iter().map(|fragment| fragment.data.len()).sum();
         let is_much = left.is_some() || bytes > BYTES_WITHOUT_PLACE as usize + FRAGMENT_BYTES;
-        let mut rest = left.map_or(Rest::Nothing, Rest::More);
+        let rest = left.map_or(Rest::Nothing, Rest::More);
         if !is_much || self.feeds.has_place(now, to) {
             self.feeds.on_answer(now, to, bytes, left.is_some());
         } else {
-            // What is left tells the asker whether to take a snapshot instead. But a node of an earlier
-            // release would ask again at once.
+            // What is left tells the asker whether to take a snapshot instead.
             fragments.clear();
-            rest = if self.has_format_4 { rest } else { Rest::Nothing };
         }
         answer(to, pull.request, fragments, rest, out);
     }

@@ -48,7 +48,7 @@ fn boot_from(world: &mut World, images: Vec<(Host, Disk)>) -> Outcome {
 type Voucher = (Host, CutId);
 
 /// Takes images, and pauses and retires a member that knows no more than they do. So it will vouch for
-/// them, and the fleet will refuse their runs. It reaches only them, and they boot as version 0.4.0 does.
+/// them, and the fleet will refuse their runs. It reaches only them, and they take its word.
 fn images_and_voucher(world: &mut World, hosts: &[Host]) -> Outcome<(Vec<(Host, Disk)>, Voucher)> {
     world.settings.takes_stale_word = true;
     let voucher = world.add_machine(&meshrow_geo::regions()[1]);

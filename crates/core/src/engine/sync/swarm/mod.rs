@@ -103,7 +103,7 @@ impl Swarms {
         if fragment.id.origin != node.origin && self.previews.expects_recipe(inbox, now, fragment)
             || fragment.count() == 1
             || fragment.total as usize <= MAX_PUSHED_TXN_BYTES && !fragment.id.is_preview()
-            || !(node.is_ready() && node.durable.has_format_4())
+            || !node.is_ready()
             || swarms.len() >= MAX_SWARMS
             || swarms.contains_key(&fragment.id)
         {
@@ -140,8 +140,7 @@ impl Swarms {
     /// Tells neighbours of a large transaction that this node has had to pull. No push may have reached them
     /// either, and summaries would show it only once it is whole, so each hop would wait for the last.
     pub fn herald(&mut self, node: &mut Node, now: Micros, pulled: &Fragment) {
-        let may_tell = node.is_ready() && node.durable.has_format_4();
-        if may_tell && pulled.total >= HERALDED.0 && now >= self.herald_at {
+        if node.is_ready() && pulled.total >= HERALDED.0 && now >= self.herald_at {
             self.herald_at = now + HERALDED.1;
             for neighbour in node.overlay.neighbours() {
                 let news = Swap { id: pulled.id, has: Default::default(), asks: Vec::new() };

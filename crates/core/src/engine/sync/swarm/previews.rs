@@ -55,7 +55,7 @@ impl Previews {
 impl Swarms {
     /// Takes this node's own preview or recipe.
     pub fn on_preview(&mut self, node: &mut Node, inbox: &mut Inbox, now: Micros, txn: Txn) {
-        if !(node.is_ready() && node.durable.has_format_4()) {
+        if !node.is_ready() {
             return;
         }
         if txn.id().is_preview() {

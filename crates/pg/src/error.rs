@@ -1,6 +1,7 @@
 //! Failures as PostgreSQL reports them.
 
 use meshrow_api::{ApiError, Code};
+use meshrow_core::consensus::Refusal;
 use meshrow_schema::{Catalog, Table};
 
 use crate::names;
@@ -181,6 +182,13 @@ fn by_words(message: &str, otherwise: &'static str) -> &'static str {
     found.min().map_or(otherwise, |(_, state)| state)
 }
 
+/// Whether a conflict that blames no statement may be gone when the transaction runs again.
+fn is_lost_race(message: &str) -> bool {
+    message.contains("could not serialize access")
+        || message.contains("so run it again")
+        || message.contains(&Refusal::Stale.to_string())
+}
+
 impl From<ApiError> for Error {
     fn from(error: ApiError) -> Self {
         if let Some(own) =
@@ -195,7 +203,9 @@ impl From<ApiError> for Error {
             Code::Forbidden => state::NOT_ALLOWED,
             Code::Unauthorized => state::NOT_AUTHORIZED,
             Code::NotFound => state::UNDEFINED_OBJECT,
-            Code::Conflict if error.statement.is_some() => state::SERIALIZATION,
+            Code::Conflict if error.statement.is_some() || is_lost_race(&error.error) => {
+                state::SERIALIZATION
+            }
             Code::Conflict | Code::StartOver => "55000",
             Code::TooLarge => state::TOO_LARGE,
             Code::Timeout => state::CANCELLED,
@@ -249,3 +259,16 @@ macro_rules! fail {
     };
 }
 pub(crate) use fail;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_race_asks_for_another_try_and_a_lasting_refusal_does_not() {
+        let state = |message: &str| Error::of_ddl(ApiError::new(Code::Conflict, message)).state;
+        assert_eq!(state(&Refusal::Stale.to_string()), "40001");
+        assert_eq!(state(meshrow_store::SCHEMA_CHANGED), "40001");
+        assert_eq!(state(&Refusal::TooFewLeft.to_string()), "55000");
+    }
+}

@@ -73,6 +73,7 @@ impl Prepared {
     pub fn new(command: Command, request: Request) -> Result<Self> {
         let Request { source, tokens, declared, schema, reading } = request;
         sql::check_size(tokens)?;
+        sql::check_waiting(tokens)?;
         let mut prepared = Self {
             command,
             sql: String::new(),
@@ -126,10 +127,11 @@ impl Prepared {
             Command::Ddl(_) if !declared.is_empty() => {
                 fail!(NOT_SUPPORTED, "a schema change takes no parameters")
             }
-            Command::Ddl(_) if is_locking_view(tokens) => {
+            // A stored view is in SQLite's words, which have no locking clause.
+            Command::Ddl(_) if sql::locking_clauses(tokens).next().is_some() => {
                 fail!(
                     NOT_SUPPORTED,
-                    "a view cannot lock rows: put FOR UPDATE or FOR SHARE in the query that reads it"
+                    "a view or other DDL cannot lock rows: put FOR UPDATE or FOR SHARE in the query that reads it"
                 )
             }
             Command::Ddl(_) => {
@@ -185,6 +187,9 @@ impl Prepared {
         let in_catalog = self.command == Command::Catalog;
         let translation = translate(source, statement, declared, schema, reading, in_catalog)?;
         (self.is_translated, self.takes_time) = (true, translation.takes_time);
+        if translation.has_wildcard {
+            self.made_for = schema.spelt_out.clone();
+        }
         self.bound = translation.parameters.len();
         self.parameters = translation.parameters;
         let unused = declared.iter().skip(self.bound);
@@ -216,11 +221,6 @@ impl Prepared {
         self.parameters = (0..declared.len().max(inferred.len())).map(parameter).collect();
         self.bound = inferred.len();
     }
-}
-
-/// A stored view is in SQLite's words, which have no locking clause.
-fn is_locking_view(ddl: &[Token]) -> bool {
-    ddl.iter().any(|token| token.is("VIEW")) && sql::locking_clauses(ddl).next().is_some()
 }
 
 /// Whether this is an `INSERT` with a query, or an `UPDATE` with a `FROM` or a subquery in its `SET`.

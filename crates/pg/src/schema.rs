@@ -24,6 +24,8 @@ pub(crate) struct Schema {
     /// Different for every schema in this process.
     pub id: u64,
     pub stored: Arc<meshrow_store::Schema>,
+    /// See [`meshrow_store::Schema::spelling_out_columns`].
+    pub spelt_out: Arc<meshrow_store::Schema>,
     pub catalog: Arc<Catalog>,
     idle: Mutex<Vec<Describer>>,
     objects: OnceLock<Objects>,
@@ -44,7 +46,15 @@ impl Schema {
     pub fn new(stored: Arc<meshrow_store::Schema>) -> Arc<Self> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (id, catalog) = (NEXT_ID.fetch_add(1, Relaxed), stored.catalog().clone());
-        Arc::new(Self { id, stored, catalog, idle: Mutex::default(), objects: OnceLock::new() })
+        let spelt_out = stored.spelling_out_columns();
+        Arc::new(Self {
+            id,
+            stored,
+            spelt_out,
+            catalog,
+            idle: Mutex::default(),
+            objects: OnceLock::new(),
+        })
     }
 
     /// What PostgreSQL's catalog shows of it.

@@ -48,7 +48,7 @@ async fn statements_on_which_the_dialects_differ_get_the_answer_of_postgresql() 
         ("SELECT 2.7::int, 1::numeric / 4, 7 / 2", "3|0.25000000000000000000|3"),
         ("SELECT h FROM c WHERE b = 'true'", "x"),
         (r"SELECT '_acme' LIKE '\_acme%', 'A' LIKE 'a', 'É' ILIKE 'é'", "t|f|t"),
-        ("SELECT h FROM c ORDER BY h FOR UPDATE SKIP LOCKED LIMIT 1", "x"),
+        ("SELECT h FROM c ORDER BY h FOR UPDATE LIMIT 1", "x"),
         ("SELECT h FROM c WHERE meta ->> 'port' = '80'", "x"),
         ("SELECT 1 + 2 || 'x', CURRENT_DATE - 1 = (now() - interval '1 day')::date", "3x|t"),
         ("SELECT h FROM c ORDER BY t", "x,y"),

@@ -129,15 +129,87 @@ async fn a_migration_that_is_guarded_by_a_statement_which_succeeds_runs_once() {
     }
 }
 
+/// Each tells whether `t` has the column yet. One that fails is rolled back to its savepoint.
+const GUARDS: &[&str] = &[
+    "SELECT * FROM t LIMIT 0",
+    "SELECT q.* FROM (SELECT * FROM t) q LIMIT 0",
+    "DELETE FROM t WHERE false RETURNING *",
+    "UPDATE t SET price = 0 WHERE false RETURNING t.*",
+    "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING RETURNING *",
+    "DECLARE c CURSOR FOR SELECT * FROM t WHERE false",
+    "COPY t TO STDOUT",
+    "INSERT INTO t VALUES (2, 2, 'EUR')",
+    "SELECT 1 FROM t AS q (a, b, c)",
+    "SELECT * FROM t WHERE false ORDER BY 3",
+    "describe SELECT * FROM t",
+    "describe DELETE FROM t RETURNING *",
+];
+
+async fn ask(client: &Client, guard: &str) {
+    use futures_util::StreamExt;
+    send(client, "SAVEPOINT s").await;
+    match guard.strip_prefix("describe ") {
+        Some(sql) => drop(client.prepare(sql).await.unwrap()),
+        None if guard.starts_with("COPY") => {
+            _ = client.copy_out(guard).await.unwrap().count().await
+        }
+        None => drop(client.batch_execute(guard).await),
+    }
+    send(client, "ROLLBACK TO s").await;
+}
+
 #[tokio::test]
-#[should_panic(expected = "it committed on columns that had changed")]
-async fn known_issue_that_a_write_without_ddl_can_rely_on_outdated_columns() {
+async fn a_transaction_cannot_commit_on_columns_that_have_changed_however_it_learnt_them() {
+    let (_cluster, client, other) = two_clients().await;
+    let mut faults = Vec::new();
+    for begin in ["BEGIN; SELECT id FROM turn FOR UPDATE", "BEGIN ISOLATION LEVEL SERIALIZABLE"] {
+        for mine in [ADD, "SAVEPOINT no_ddl"] {
+            for (guard, has_rival) in GUARDS.iter().flat_map(|it| [(it, false), (it, true)]) {
+                other.batch_execute(START).await.unwrap();
+                send(&client, begin).await;
+                ask(&client, guard).await;
+                if has_rival {
+                    // It leaves alone the row that a guard may have read.
+                    other.batch_execute(ADD).await.unwrap();
+                }
+                let outcome = client.batch_execute(&format!("{mine}; {TO_CENTS}; COMMIT")).await;
+                send(&client, "ROLLBACK").await;
+                let outcome = outcome.is_err().then(|| state(outcome));
+                if outcome.as_deref() != has_rival.then_some("40001") {
+                    faults.push(format!("{begin}; {guard}; {mine}: {has_rival}, {outcome:?}"));
+                }
+            }
+        }
+    }
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+}
+
+/// In PostgreSQL the guard's lock on the table would keep the other migration waiting.
+#[tokio::test]
+async fn a_migration_that_is_guarded_by_columns_runs_once_at_the_default_level_too() {
+    let (_cluster, client, other) = two_clients().await;
+    for guard in [GUARDS[0], GUARDS[2]] {
+        other.batch_execute(START).await.unwrap();
+        send(&client, "BEGIN").await;
+        ask(&client, guard).await;
+        other.batch_execute(&format!("{ADD}; {TO_CENTS}")).await.unwrap();
+        let outcome = client.batch_execute(&format!("{ADD}; {TO_CENTS}; COMMIT")).await;
+        assert_eq!(state(outcome), "40001", "{guard}");
+        send(&client, "ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn a_change_to_columns_that_a_transaction_has_not_seen_is_no_conflict() {
     let (_cluster, client, other) = two_clients().await;
     other.batch_execute(START).await.unwrap();
-    send(&client, "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM t LIMIT 0").await;
-    other.batch_execute(&format!("{ADD}; {TO_CENTS}")).await.unwrap();
-    let outcome = client.batch_execute(&format!("{TO_CENTS}; COMMIT")).await;
-    assert!(outcome.is_err(), "it committed on columns that had changed");
+    send(&client, "BEGIN ISOLATION LEVEL SERIALIZABLE").await;
+    for sql in ["SELECT * FROM turn", "SELECT price FROM t", "SELECT count(*) FROM t", TO_CENTS] {
+        client.execute(sql, &[]).await.unwrap();
+    }
+    send(&other, ADD).await;
+    send(&client, "COMMIT").await;
+    assert_eq!(text(&other, "SELECT price FROM t").await, "500");
 }
 
 #[tokio::test]

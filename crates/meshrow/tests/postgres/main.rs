@@ -3,6 +3,7 @@
 //! The ignored tests need programs that `.ci/run` installs.
 
 mod catalog;
+mod clauses;
 mod clock;
 mod commits;
 #[path = "../convergence/mod.rs"]

@@ -106,7 +106,13 @@ impl Session {
                 }
                 "BEGIN"
             }
-            Command::SetTransaction(modes) => self.begin().set_modes(*modes).map(|()| "SET")?,
+            Command::SetTransaction(modes) => {
+                if self.transaction.is_none() {
+                    let message = "SET TRANSACTION can only be used in transaction blocks";
+                    self.warn(state::NO_TRANSACTION, message)?;
+                }
+                self.begin().set_modes(*modes).map(|()| "SET")?
+            }
             Command::SetDefaultTransaction(modes) => {
                 self.change_settings(false, |settings| {
                     settings.isolation = modes.isolation.unwrap_or(settings.isolation);
@@ -150,7 +156,14 @@ impl Session {
     }
 
     pub(super) fn warn(&mut self, state: &'static str, message: &str) -> Result<()> {
-        self.link.wire.send_notice("WARNING", &Error::new(state, message))
+        self.notify("WARNING", &Error::new(state, message))
+    }
+
+    pub(super) fn notify(&mut self, severity: &str, notice: &Error) -> Result<()> {
+        match self.settings.hears(severity) {
+            true => self.link.wire.send_notice(severity, notice),
+            false => Ok(()),
+        }
     }
 
     fn show(&self, name: &str) -> Result<String> {

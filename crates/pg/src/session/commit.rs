@@ -19,6 +19,7 @@ impl Session {
             return Ok(Vec::new());
         };
         let steps = transaction.finish();
+        transaction.lookups.on_commit();
         // With DDL, the steps run on the next version, so the node checks it as it plans.
         if let Some((version, check)) = transaction.lookups.relied_on
             && transaction.ddl.is_empty()
@@ -121,7 +122,7 @@ impl Session {
         }
         self.set_token(reply.token)?;
         for note in reply.notes {
-            self.link.wire.send_notice("NOTICE", &Error::new("00000", note))?;
+            self.notify("NOTICE", &Error::new("00000", note))?;
         }
         Ok(reply.results)
     }

@@ -27,10 +27,16 @@ impl Session {
                 self.copy_from(table, columns, &copy.options, last).await?
             }
             CopyKind::To(table, columns) => {
-                let columns = self.columns_of(table, columns).await?;
-                let list = if columns.is_empty() { "*".to_owned() } else { quoted(&columns) };
-                self.copy_to(&format!("SELECT {list} FROM public.{}", quote(table)), &copy.options)
-                    .await?
+                let from = format!("FROM public.{}", quote(table));
+                let query = match self.columns_of(table, columns).await? {
+                    all if all.is_empty() => format!("SELECT * {from}"),
+                    // The client learns which columns there are, as it does from a `*`.
+                    all if columns.is_empty() => {
+                        format!("WITH shown AS (SELECT * {from}) SELECT {} {from}", quoted(&all))
+                    }
+                    listed => format!("SELECT {} {from}", quoted(&listed)),
+                };
+                self.copy_to(&query, &copy.options).await?
             }
             CopyKind::Query(query) => self.copy_to(query, &copy.options).await?,
         };

@@ -150,6 +150,7 @@ impl Session {
         let source = Source::new(parse.query, parse.type_oids);
         let schema = self.schema().await?;
         let prepared = self.prepare(&source, &schema)?;
+        self.note_description(&source, &prepared);
         self.extended
             .statements
             .insert(name, Statement { source, prepared, announced: false, told: None });
@@ -283,7 +284,8 @@ impl Session {
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
         let statement = self.current_statement(name).await?;
         statement.announced = true;
-        let prepared = statement.prepared.clone();
+        let (source, prepared) = (statement.source.clone(), statement.prepared.clone());
+        self.note_description(&source, &prepared);
         let types = prepared.parameters.iter().map(|parameter| parameter.oid()).collect();
         self.link.wire.send(ParameterDescription::new(types))?;
         self.send_description(&prepared.fields, &[])
@@ -311,6 +313,9 @@ impl Session {
         };
         let (formats, planned) = (portal.layout.formats.clone(), portal.prepared.fields.clone());
         let (statement, source) = (portal.statement().to_owned(), portal.source.clone());
+        if let Some(prepared) = portal.outcome.is_none().then(|| portal.prepared.clone()) {
+            self.note_description(&source, &prepared);
+        }
         if let Some(statement) = self.extended.statements.get_mut(&statement)
             && Arc::ptr_eq(&statement.source, &source)
         {
@@ -343,6 +348,9 @@ impl Session {
 
     async fn run_portal(&mut self, portal: &mut Portal, last: bool) -> Result<Outcome> {
         self.check_not_failed(&portal.prepared.command)?;
+        if let Some(transaction) = &mut self.transaction {
+            transaction.lookups.on_run(&portal.source);
+        }
         let mut tried = None;
         loop {
             let (layout, values) = (self.layout_of(portal)?, std::mem::take(&mut portal.values));

@@ -1,15 +1,21 @@
-//! Isolates what a transaction learns about the schema, from the catalog or from an error.
+//! Isolates what a transaction learns about the schema, from the catalog, from an error, or from a
+//! statement that it prepares and does not run.
 //!
-//! Neither can run again at the commit as a read of rows does. So wherever such a read would be
+//! None of those can run again at the commit as a read of rows does. So wherever such a read would be
 //! checked, the transaction needs the whole schema to keep its version.
+
+use std::collections::HashMap;
+use std::sync::Arc;
 
 use super::Session;
 use super::locks::Check;
+use super::prepare::Source;
 use crate::error::{Error, Result, fail, state};
 use crate::prepared::Prepared;
 
-/// The errors which say that a table, a column or another object is missing, or is there already.
-const TELLING: [&str; 6] = ["42P01", "42703", "42704", "42P07", "42701", "42710"];
+/// The classes of errors that say nothing of the schema, and 23, whose statement runs again at the
+/// commit. Any other may tell a name, a type or the number of columns.
+const UNTELLING: [&str; 11] = ["08", "23", "25", "26", "34", "3B", "40", "53", "55", "57", "72"];
 
 #[derive(Default)]
 pub(super) struct Lookups {
@@ -17,6 +23,8 @@ pub(super) struct Lookups {
     first: Option<u64>,
     /// The version that the commit must find, and when it checks that.
     pub relied_on: Option<(u64, Check)>,
+    /// The same for each statement that has been prepared or described, and has not run since.
+    described: HashMap<Arc<Source>, (u64, Check)>,
 }
 
 impl Lookups {
@@ -25,9 +33,23 @@ impl Lookups {
     }
 
     pub fn note(&mut self, version: u64, check: Check) {
-        let (_, kept) = self.relied_on.get_or_insert((version, check));
+        let (oldest, kept) = self.relied_on.get_or_insert((version, check));
+        *oldest = version.min(*oldest);
         if check == Check::Always {
             *kept = check;
+        }
+    }
+
+    /// The commit checks a statement that runs, on only the tables that it names.
+    pub fn on_run(&mut self, source: &Arc<Source>) {
+        if !self.described.is_empty() {
+            self.described.remove(source);
+        }
+    }
+
+    pub fn on_commit(&mut self) {
+        for (version, check) in std::mem::take(&mut self.described).into_values() {
+            self.note(version, check);
         }
     }
 }
@@ -51,9 +73,22 @@ impl Session {
         if drafted_on.is_some() { self.check_version(version).await } else { Ok(()) }
     }
 
+    /// Call it before the client is told that a statement fits the schema, or what its types are.
+    pub(super) fn note_description(&mut self, source: &Arc<Source>, statement: &Prepared) {
+        let Some(transaction) = self.transaction.as_mut().filter(|it| it.explicit) else { return };
+        if !statement.fields.is_empty() {
+            transaction.note_read(statement);
+        }
+        let names_table = !statement.reads.is_empty() || !statement.views.is_empty();
+        if let Some(check) = transaction.check_for_lookup().filter(|_| names_table) {
+            let version = transaction.drafted_on().unwrap_or(statement.made_for.catalog().version);
+            transaction.lookups.described.entry(source.clone()).or_insert((version, check));
+        }
+    }
+
     /// The client may go on from a savepoint with what an error has told it. Gives the error to send.
     pub(super) async fn note_failure(&mut self, error: Error) -> Error {
-        if !TELLING.contains(&error.state) {
+        if UNTELLING.contains(&&error.state[..2]) {
             return error;
         }
         self.note_lookup()

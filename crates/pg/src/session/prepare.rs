@@ -94,7 +94,7 @@ impl Session {
         let mut prepared = self.within_grants(command, request)?;
         let runs = prepared.query.as_deref().unwrap_or(&prepared);
         if matches!(runs.command, Command::Read { .. } | Command::Write(_)) {
-            self.caller.check_statement(&runs.made_for, &runs.sql)?;
+            self.caller.check_statement(&request.schema.stored, &runs.sql)?;
         }
         if let Some(fields) = prepared.command.fetches_from().and_then(|it| self.cursor_fields(it))
         {

@@ -45,15 +45,25 @@ impl Sources {
         self.check(names.chain(index.map(|it| &it.table)), now)
     }
 
-    /// Refuses DDL on a table whose columns are no longer those that a `SELECT *` may have shown.
-    pub fn check_columns(&self, sql: &str, now: &Catalog) -> Result<()> {
+    /// Refuses DDL that names a column which has come or gone since a `*` may have shown its table's.
+    /// Where reads are checked, any such column counts.
+    pub fn check_columns(&self, sql: &str, now: &Catalog, is_checked: bool) -> Result<()> {
+        let tokens = tokenize(sql);
+        let counts = |column: &Column| {
+            is_checked || tokens.iter().any(|it| it.unquoted().eq_ignore_ascii_case(&column.name))
+        };
         let has_others = |new: &Table| {
             let then = self.0.get(&new.name.to_ascii_lowercase());
             then.and_then(|it| it.table(&new.name)).is_some_and(|old| {
-                old.columns.iter().map(|it| &it.name).ne(new.columns.iter().map(|it| &it.name))
+                let names = |it: &Table| {
+                    Vec::from_iter(
+                        it.columns.iter().filter(|it| counts(it)).map(|it| it.name.clone()),
+                    )
+                };
+                names(old) != names(new)
             })
         };
-        if now.named_in(&tokenize(sql)).0.into_iter().any(has_others) {
+        if now.named_in(&tokens).0.into_iter().any(has_others) {
             fail!(SERIALIZATION, "{SCHEMA_CHANGED}");
         }
         Ok(())

@@ -188,6 +188,9 @@ impl Session {
             Ok((result, seen)) => {
                 self.begin().locks.on_write(prepared, result.rows_affected, before);
                 self.begin().note_write(prepared);
+                if !prepared.fields.is_empty() && !self.commit_follows {
+                    self.begin().note_read(prepared);
+                }
                 self.begin().remember(line, seen).map(|()| result)
             }
             Err(error) if prepared.rolls_back => Err(error.into()),

@@ -234,6 +234,11 @@ impl Transaction {
         if always { Some(Check::Always) } else { self.locks.held.check() }
     }
 
+    /// When what the client learns about the schema must still hold at the commit.
+    pub fn check_for_lookup(&self) -> Option<Check> {
+        self.isolation.is_serializable().then_some(Check::Always).or(self.locks.held.check())
+    }
+
     pub fn remember_read(&mut self, line: Arc<Line>, seen: Seen, check: Check) -> Result<()> {
         self.remember(line, seen)?;
         self.reads += 1;
@@ -266,7 +271,7 @@ impl Transaction {
         outcome
     }
 
-    /// Notes a read whose rows the client sees before it asks for the commit. After DDL the
+    /// Notes a statement whose columns the client sees before it asks for the commit. After DDL the
     /// transaction keeps one schema, by which the commit judges its statements.
     pub fn note_read(&mut self, read: &Prepared) {
         if self.draft.is_none() {
@@ -332,9 +337,7 @@ impl Transaction {
     pub fn add_ddl(&mut self, live: &Arc<Schema>, sql: &str) -> Result<()> {
         let committed = &self.draft.as_ref().map_or(live, |it| &it.base).catalog;
         self.sources.check_ddl(sql, committed)?;
-        if self.isolation.is_serializable() || self.locks.held.check().is_some() {
-            self.sources.check_columns(sql, committed)?;
-        }
+        self.sources.check_columns(sql, committed, self.check_for_lookup().is_some())?;
         let before = self.change();
         let (base, draft) = match self.draft.take() {
             Some(drafted) => (drafted.base, Some(drafted.draft)),

@@ -38,7 +38,7 @@ const FIXED: &[(&str, &str)] = &[
     ("max_identifier_length", "63"),
 ];
 
-/// Drivers set these unasked. They are kept and shown, and only [`Reading`] depends on any.
+/// Drivers set these unasked. They are kept and shown, and only [`Reading`] and notices depend on any.
 const INERT: &[(&str, &str)] = &[
     ("application_name", ""),
     ("client_min_messages", "notice"),
@@ -198,6 +198,15 @@ impl Settings {
             self.set(&name.replace('-', "_"), value)?;
         }
         Ok(())
+    }
+
+    /// Whether the client wants notices of this severity.
+    pub fn hears(&self, severity: &str) -> bool {
+        let least = self.inert.get("client_min_messages").map_or("notice", String::as_str);
+        MESSAGE_LEVELS
+            .split(' ')
+            .skip_while(|it| *it != least)
+            .any(|it| it.eq_ignore_ascii_case(severity))
     }
 
     /// What a commit takes from the settings.

@@ -3,8 +3,7 @@
 use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token, closing, items, outermost, starts_with};
 
-use super::dialect::{locking_clauses, parameter_number};
-use super::{Copy, CursorCommand};
+use super::{Copy, CursorCommand, locking_clauses, parameter_number};
 use crate::catalog;
 use crate::error::{Error, Result, fail, state};
 use crate::names::{self, quote_if_needed};
@@ -91,23 +90,34 @@ impl Command {
                 let object = rest.first().map(|it| it.text.to_ascii_uppercase());
                 Self::Ddl(format!("{verb} {}", object.unwrap_or_default()))
             }
-            "BEGIN" | "START" => Self::Begin(modes(rest)?),
+            "BEGIN" => begin(rest)?,
+            "START" if starts_with(rest, &["TRANSACTION"]) => Self::Begin(modes(&rest[1..])?),
             "COMMIT" | "END" => end(without_noise(rest)).map(|()| Self::Commit)?,
             "ROLLBACK" | "ABORT" => match without_noise(rest) {
-                [to, target @ ..] if to.is("TO") => Self::RollbackTo(savepoint(target)?),
+                [to, target @ ..] if to.is("TO") => {
+                    Self::RollbackTo(name(one_name(target, "SAVEPOINT")?))
+                }
                 other => end(other).map(|()| Self::Rollback)?,
             },
-            "SAVEPOINT" => Self::Savepoint(savepoint(rest)?),
-            "RELEASE" => Self::Release(savepoint(rest)?),
+            "SAVEPOINT" => Self::Savepoint(name(one_name(rest, "")?)),
+            "RELEASE" => Self::Release(name(one_name(rest, "SAVEPOINT")?)),
             "SET" => set(rest)?,
-            "RESET" if starts_with(rest, &["ALL"]) => Self::ResetAll,
-            "RESET" => Self::Set { name: setting(rest), value: None, local: false },
+            "RESET" if starts_with(rest, &["ALL"]) => end(&rest[1..]).map(|()| Self::ResetAll)?,
+            "RESET" => Self::Set { name: setting(rest)?, value: None, local: false },
             "SHOW" => {
-                Self::Show { name: Argument::Text(setting(rest)), column: spelt(&setting(rest)) }
+                let name = setting(rest)?;
+                Self::Show { column: spelt(&name), name: Argument::Text(name) }
             }
-            "DEALLOCATE" => Self::Deallocate(rest.last().filter(|it| !it.is("ALL")).map(name)),
-            "DISCARD" if starts_with(rest, &["ALL"]) => Self::DiscardAll,
-            "UNLISTEN" => Self::Nothing("UNLISTEN"),
+            "DEALLOCATE" => {
+                let target = one_name(rest, "PREPARE")?;
+                Self::Deallocate((!target.is("ALL")).then(|| name(target)))
+            }
+            "DISCARD" if starts_with(rest, &["ALL"]) => {
+                end(&rest[1..]).map(|()| Self::DiscardAll)?
+            }
+            "UNLISTEN" if matches!(rest, [it] if it.is_name() || it.is("*")) => {
+                Self::Nothing("UNLISTEN")
+            }
             "DECLARE" | "FETCH" | "MOVE" | "CLOSE" => {
                 Self::Cursor(Box::new(CursorCommand::parse(tokens, schema)?))
             }
@@ -218,11 +228,11 @@ fn set(mut tokens: &[Token]) -> Result<Command> {
         tokens = &tokens[1..];
     }
     if starts_with(tokens, &["TRANSACTION"]) {
-        return modes(tokens).map(Command::SetTransaction);
+        return modes(&tokens[1..]).map(Command::SetTransaction);
     }
     let (name, value) = match tokens.iter().position(|token| token.is_any(&["=", "TO"])) {
-        _ if starts_with(tokens, &["TIME", "ZONE"]) => (setting(&tokens[..2]), &tokens[2..]),
-        Some(at) => (setting(&tokens[..at]), &tokens[at + 1..]),
+        _ if starts_with(tokens, &["TIME", "ZONE"]) => (setting(&tokens[..2])?, &tokens[2..]),
+        Some(at) => (setting(&tokens[..at])?, &tokens[at + 1..]),
         None if starts_with(tokens, &["NAMES"]) => ("client_encoding".to_owned(), &tokens[1..]),
         None if tokens
             .first()
@@ -234,6 +244,7 @@ fn set(mut tokens: &[Token]) -> Result<Command> {
     };
     if let [interval, offset, unit @ ..] = value
         && interval.is("INTERVAL")
+        && name.eq_ignore_ascii_case("timezone")
     {
         let offset = offset.unquoted();
         let offset = match unit {
@@ -290,13 +301,31 @@ fn string(tokens: &[Token]) -> Option<String> {
     }
 }
 
-fn setting(tokens: &[Token]) -> String {
-    match tokens.iter().map(name).collect::<String>() {
-        words if words == "transactionisolationlevel" => "transaction_isolation".to_owned(),
-        words => words,
+fn setting(tokens: &[Token]) -> Result<String> {
+    let is = |words: &[&str]| tokens.len() == words.len() && starts_with(tokens, words);
+    let fits =
+        |(at, token): (usize, &Token)| if at % 2 == 0 { token.is_name() } else { token.is(".") };
+    match () {
+        () if is(&["TRANSACTION", "ISOLATION", "LEVEL"]) => Ok("transaction_isolation".to_owned()),
+        () if is(&["SESSION", "AUTHORIZATION"]) => Ok("session_authorization".to_owned()),
+        () if is(&["TIME", "ZONE"]) || tokens.iter().enumerate().all(fits) => {
+            Ok(tokens.iter().map(name).collect())
+        }
+        () => fail!(SYNTAX, "syntax error: a setting has one name"),
     }
 }
 
+/// It may first have one of SQLite's modes.
+fn begin(tokens: &[Token]) -> Result<Command> {
+    let own = tokens.first().filter(|it| it.is_any(&["DEFERRED", "IMMEDIATE", "EXCLUSIVE"]));
+    let mut modes = modes(without_noise(&tokens[usize::from(own.is_some())..]))?;
+    if own.is_some_and(|it| !it.is("DEFERRED")) {
+        modes.isolation = Some(Isolation::Serializable);
+    }
+    Ok(Command::Begin(modes))
+}
+
+/// `DEFERRABLE` only spares a transaction a conflict, which here is an error like any other.
 fn modes(mut tokens: &[Token]) -> Result<Modes> {
     let mut modes = Modes::default();
     while let Some(first) = tokens.first() {
@@ -309,10 +338,9 @@ fn modes(mut tokens: &[Token]) -> Result<Modes> {
             let mode = tokens.get(1).filter(|it| it.is_any(&["ONLY", "WRITE"]));
             modes.read_only = Some(mode.ok_or(near(first))?.is("ONLY"));
             2
-        } else if first.is_any(&["IMMEDIATE", "EXCLUSIVE"]) {
-            modes.isolation = Some(Isolation::Serializable);
-            1
-        } else if first.is_any(&[",", "WORK", "TRANSACTION", "DEFERRED", "NOT", "DEFERRABLE"]) {
+        } else if starts_with(tokens, &["NOT", "DEFERRABLE"]) {
+            2
+        } else if first.is_any(&[",", "DEFERRABLE"]) {
             1
         } else {
             return Err(near(first));
@@ -326,11 +354,12 @@ fn without_noise<'t, 'a>(tokens: &'t [Token<'a>]) -> &'t [Token<'a>] {
     &tokens[usize::from(tokens.first().is_some_and(|it| it.is_any(&["WORK", "TRANSACTION"])))..]
 }
 
-fn savepoint(tokens: &[Token]) -> Result<String> {
+/// A name, perhaps after `keyword`, and nothing else.
+fn one_name<'t, 'a>(tokens: &'t [Token<'a>], keyword: &str) -> Result<&'t Token<'a>> {
     match tokens {
-        [only] if only.is_name() => Ok(name(only)),
-        [keyword, only] if keyword.is("SAVEPOINT") && only.is_name() => Ok(name(only)),
-        _ => fail!(SYNTAX, "syntax error: a savepoint needs one name"),
+        [only] if only.is_name() => Ok(only),
+        [first, only] if first.is(keyword) && only.is_name() => Ok(only),
+        _ => fail!(SYNTAX, "syntax error: this statement needs one name"),
     }
 }
 

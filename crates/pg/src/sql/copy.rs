@@ -52,8 +52,10 @@ impl Copy {
                 fail!(SYNTAX, "syntax error: write COPY table FROM STDIN, or COPY table TO STDOUT")
             }
         };
-        let options = options(&rest[2 + usize::from(starts_with(&rest[2..], &["WITH"]))..])?;
-        if options.encoding != encoding_rs::UTF_8 && !matches!(kind, CopyKind::From(..)) {
+        let is_input = matches!(kind, CopyKind::From(..));
+        let options =
+            options(&rest[2 + usize::from(starts_with(&rest[2..], &["WITH"]))..], is_input)?;
+        if options.encoding != encoding_rs::UTF_8 && !is_input {
             fail!(NOT_SUPPORTED, "COPY TO writes only UTF-8");
         }
         Ok(Self { kind, options })
@@ -76,7 +78,7 @@ fn names(list: &[Token]) -> Result<Vec<String>> {
     if list.is_empty() { Ok(Vec::new()) } else { items(list).into_iter().map(name).collect() }
 }
 
-fn options(tokens: &[Token]) -> Result<Options> {
+fn options(tokens: &[Token], is_input: bool) -> Result<Options> {
     let settings = match group(tokens) {
         (list, []) => {
             let items = items(list).into_iter().filter_map(<[_]>::split_first);
@@ -98,7 +100,7 @@ fn options(tokens: &[Token]) -> Result<Options> {
         },
     };
     let mut options = Options::of(format);
-    settings.iter().try_for_each(|(name, value)| set(&mut options, name, value))?;
+    settings.iter().try_for_each(|(name, value)| set(&mut options, name, value, is_input))?;
     if settings.iter().all(|(name, _)| name != "ESCAPE") {
         options.escape = options.quote;
     }
@@ -140,7 +142,7 @@ fn older_settings<'t, 'a>(mut tokens: &'t [Token<'a>]) -> Vec<Setting<'t, 'a>> {
     settings
 }
 
-fn set(options: &mut Options, name: &str, value: &[Token]) -> Result<()> {
+fn set(options: &mut Options, name: &str, value: &[Token], is_input: bool) -> Result<()> {
     let byte = || match *text(value)?.as_bytes() {
         [byte] if byte != b'\r' && byte != b'\n' => Ok(byte),
         _ => fail!(NOT_SUPPORTED, "COPY {name} must be a single one-byte character"),
@@ -152,8 +154,12 @@ fn set(options: &mut Options, name: &str, value: &[Token]) -> Result<()> {
     };
     let (is_csv, is_text) = (options.format == Format::Csv, !options.is_binary());
     match name {
-        "FORMAT" | "FREEZE" => {}
-        "HEADER" if is_text => options.header = header(value)?,
+        "FORMAT" => {}
+        // It only saves PostgreSQL a later vacuum.
+        "FREEZE" if is_input && (value.is_empty() || parse_bool(&text(value)?).is_some()) => {}
+        "HEADER" if is_text && (is_input || header(value)? != Header::Matching) => {
+            options.header = header(value)?
+        }
         "DELIMITER" if is_text => options.delimiter = byte()?,
         "NULL" if is_text => options.null = text(value)?,
         "ENCODING" if is_text => {
@@ -164,10 +170,12 @@ fn set(options: &mut Options, name: &str, value: &[Token]) -> Result<()> {
         }
         "QUOTE" if is_csv => options.quote = byte()?,
         "ESCAPE" if is_csv => options.escape = byte()?,
-        "FORCE_QUOTE" if is_csv => options.force_quote = columns()?,
-        "FORCE_NULL" if is_csv => options.force_null = columns()?,
-        "FORCE_NOT_NULL" if is_csv => options.force_not_null = columns()?,
-        _ => fail!(NOT_SUPPORTED, "COPY has no option {name} in this format"),
+        "FORCE_QUOTE" if is_csv && !is_input => options.force_quote = columns()?,
+        "FORCE_NULL" if is_csv && is_input => options.force_null = columns()?,
+        "FORCE_NOT_NULL" if is_csv && is_input => options.force_not_null = columns()?,
+        _ => {
+            fail!(NOT_SUPPORTED, "COPY has no option {name} with this value, format and direction")
+        }
     }
     Ok(())
 }

@@ -6,33 +6,13 @@ use std::ops::Range;
 use meshrow_schema::lexer::{Kind, Token, closing, outermost, starts_with};
 
 use super::lexer::BEFORE_OPERAND;
+use super::locking_clauses;
 use crate::translate::string_value;
 use crate::types::{Type, by_affinity, parse_bool};
 
 /// `$1` becomes `?1`, `x::type` a `CAST`, `E'…'` a plain string, and the schema `public` goes.
 pub(crate) fn plain(source: &str, tokens: &[Token]) -> String {
     Rewrite::plain(source, tokens).render()
-}
-
-/// Each `FOR UPDATE` or `FOR SHARE` clause, with the tables that it names and what it does at a lock.
-pub(crate) fn locking_clauses<'t>(tokens: &'t [Token]) -> impl Iterator<Item = Range<usize>> + 't {
-    const STRENGTHS: [&[&str]; 4] =
-        [&["UPDATE"], &["SHARE"], &["KEY", "SHARE"], &["NO", "KEY", "UPDATE"]];
-    let starts = tokens.iter().enumerate().filter(|(_, token)| token.is("FOR"));
-    starts.filter_map(|(start, _)| {
-        let follows =
-            |at: usize, words: &[&str]| starts_with(&tokens[at.min(tokens.len())..], words);
-        let mut end = start + 1 + STRENGTHS.iter().find(|words| follows(start + 1, words))?.len();
-        if follows(end, &["OF"]) {
-            end += 2;
-            while follows(end, &[","]) {
-                end += 2;
-            }
-        }
-        end += usize::from(follows(end, &["NOWAIT"]))
-            + 2 * usize::from(follows(end, &["SKIP", "LOCKED"]));
-        Some(start..end.min(tokens.len()))
-    })
 }
 
 /// What follows `keyword`, up to the first of `enders`, all outside parentheses.
@@ -147,14 +127,9 @@ impl<'t> Rewrite<'t> {
         *self.replaced.entry(at).or_insert_with(|| self.tokens[at].text.to_owned()) += text;
     }
 
-    /// Locks are left out: the commit checks what a locking read saw.
-    pub fn remove_locks(&mut self) {
-        locking_clauses(self.tokens).for_each(|clause| self.replace(clause, " "));
-    }
-
     fn common(&mut self) {
         let tokens = self.tokens;
-        self.remove_locks();
+        locking_clauses(tokens).for_each(|clause| self.replace(clause, " "));
         // For `x::a::b`: where the last cast ended, and where its operand started.
         let mut last_cast = None;
         for (at, token) in tokens.iter().enumerate() {

@@ -252,9 +252,10 @@ impl Translator<'_> {
         let (array, element) = match bare(whole) {
             Expr::Subquery(query) => return self.is_in_query(subject, query),
             Expr::Cast {
+                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
                 expr,
                 data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(element, None)),
-                ..
+                format: None,
             } => (bare(expr), Some(&**element)),
             other => (other, None),
         };

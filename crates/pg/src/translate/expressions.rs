@@ -108,7 +108,9 @@ impl Translator<'_> {
             Expr::Identifier(name) => self.column(std::slice::from_ref(name)),
             Expr::CompoundIdentifier(parts) => self.column(parts),
             Expr::Value(value) => self.value(&value.value),
-            Expr::TypedString(typed) => {
+            Expr::TypedString(
+                typed @ ast::TypedString { data_type: _, value: _, uses_odbc_syntax: false },
+            ) => {
                 // Unlike a cast to that type, it would keep its whole length.
                 if matches!(
                     typed.data_type,
@@ -121,7 +123,10 @@ impl Translator<'_> {
                 self.cast(text, &typed.data_type)
             }
             Expr::Cast {
-                kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, ..
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type,
+                format: None,
             } => {
                 let term = match (bare(expr), cast_target(data_type)) {
                     (Expr::Array(it), Ok((kind @ Type::Array(_), _))) if it.named => {
@@ -150,10 +155,10 @@ impl Translator<'_> {
                 let high = self.comparison(expr, "<=", high)?.sql;
                 Ok(negate(Term::new(format!("({low} AND {high})"), Type::Bool), *negated))
             }
-            Expr::In { expr, target, negated, .. } => {
+            Expr::In { expr, target, negated, global: false } => {
                 Ok(negate(self.is_in(expr, target)?, *negated))
             }
-            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
+            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, is_some: _ } => {
                 self.is_any(left, right)
             }
             Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => {
@@ -185,7 +190,7 @@ impl Translator<'_> {
                 let term = self.term(expr)?;
                 self.signed(term, *op == UnaryOperator::Minus)
             }
-            Expr::Case { operand, conditions, else_result, .. } => {
+            Expr::Case { operand, conditions, else_result, case_token: _, end_token: _ } => {
                 self.case(operand.as_deref(), conditions, else_result.as_deref())
             }
             Expr::Exists { subquery, negated } => {
@@ -194,12 +199,18 @@ impl Translator<'_> {
             }
             Expr::Subquery(query) => self.scalar_subquery(query),
             Expr::Function(function) => self.function(function),
-            Expr::Extract { field, expr, .. } => {
+            Expr::Extract { field, expr, syntax: ast::ExtractSyntax::From } => {
                 let field = field.to_string().replace('\'', "");
                 let arguments = vec![Term::constant(field.into(), Type::Text), self.term(expr)?];
                 self.call("extract", arguments)
             }
-            Expr::Substring { expr, substring_from: None, substring_for: Some(count), .. } => {
+            Expr::Substring {
+                expr,
+                substring_from: None,
+                substring_for: Some(count),
+                special: false,
+                shorthand: false,
+            } => {
                 let first = Term::constant(1.into(), Type::Int4);
                 let arguments = vec![self.term(expr)?, first, self.term(count)?];
                 self.call("substring", arguments)
@@ -266,10 +277,17 @@ impl Translator<'_> {
 
     /// `INTERVAL '3 days'` or `INTERVAL '3' DAY`.
     fn interval(&mut self, interval: &ast::Interval) -> Result<Term> {
-        let value = self.term(&interval.value)?;
-        let is_plain = interval.last_field.is_none()
-            && interval.leading_precision.or(interval.fractional_seconds_precision).is_none();
-        let text = match (value.text().filter(|_| is_plain), &interval.leading_field) {
+        let ast::Interval {
+            value,
+            leading_field,
+            leading_precision,
+            last_field,
+            fractional_seconds_precision,
+        } = interval;
+        let value = self.term(value)?;
+        let is_plain =
+            last_field.is_none() && leading_precision.or(*fractional_seconds_precision).is_none();
+        let text = match (value.text().filter(|_| is_plain), leading_field) {
             (Some(text), None) => text.to_owned(),
             (Some(count), Some(unit)) if count.parse::<i64>().is_ok() => format!("{count} {unit}"),
             _ => return unsupported(format_args!("the form {:.80}", interval.to_string())),
@@ -384,7 +402,9 @@ fn special_call(expr: &Expr) -> Option<(&'static str, Vec<&Expr>)> {
         Expr::Floor { expr, field } if *field == WHOLE => ("floor", vec![expr]),
         Expr::Position { expr, r#in } => ("position", vec![r#in, expr]),
         Expr::AtTimeZone { timestamp, time_zone } => ("timezone", vec![time_zone, timestamp]),
-        Expr::Substring { expr, substring_from: Some(from), substring_for, shorthand, .. } => {
+        Expr::Substring { expr, substring_from: Some(from), substring_for, shorthand, special }
+            if *special || !shorthand =>
+        {
             let arguments = [&**expr, from].into_iter().chain(substring_for.as_deref());
             (if *shorthand { "substr" } else { "substring" }, arguments.collect())
         }

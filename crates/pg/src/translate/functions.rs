@@ -4,10 +4,11 @@ use meshrow_api::Value;
 use sqlparser::ast::{Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments};
 
 use super::casts::{Context, context_of, rounded};
+use super::clauses::check_call;
 use super::comparisons::check_sortable;
 use super::padding::Padding;
 use super::term::{Kind, Origin, Term, list, plain};
-use super::{Result, Translator, refuse_any, rejected, unqualified, unsupported};
+use super::{Result, Translator, rejected, unqualified, unsupported};
 use crate::types::Type::{
     self, Bool, Float8, Int4, Json, Jsonb, Numeric, Text, Timestamptz, WideInt4,
 };
@@ -105,11 +106,7 @@ pub(super) fn no_function<T>(name: &str, arguments: &[Term]) -> Result<T> {
 impl Translator<'_> {
     pub(super) fn function(&mut self, function: &Function) -> Result<Term> {
         let name = unqualified(&function.name, "pg_catalog")?;
-        refuse_any(&[
-            (!function.within_group.is_empty(), "WITHIN GROUP"),
-            (function.null_treatment.is_some(), "IGNORE NULLS"),
-            (function.parameters != FunctionArguments::None, "a second list of arguments"),
-        ])?;
+        check_call(function)?;
         let is_quoted = function
             .name
             .0
@@ -120,11 +117,15 @@ impl Translator<'_> {
         }
         let uses = |it: &Self| Vec::from_iter(it.scopes.iter().map(|scope| scope.uses.count()));
         let before = uses(self);
-        if let ("array", FunctionArguments::Subquery(query)) = (&*name, &function.args) {
+        if let ("array", FunctionArguments::Subquery(query)) = (&*name, &function.args)
+            && !has_clauses(function)
+        {
             return self.array_of_query(query);
         }
         let arguments = arguments_of(function)?;
-        if let ("pg_size_pretty", Some([size])) = (&*name, arguments.as_deref()) {
+        if let ("pg_size_pretty", Some([size])) = (&*name, arguments.as_deref())
+            && !has_clauses(function)
+        {
             return self.shown_size(size);
         }
         let arguments = arguments.map(|arguments| self.terms(arguments)).transpose()?;

@@ -7,6 +7,7 @@ mod aggregates;
 mod arrays;
 mod captures;
 mod casts;
+mod clauses;
 mod comparisons;
 mod definitions;
 mod described;
@@ -77,6 +78,8 @@ pub(crate) struct Translation {
     pub writes: Option<String>,
     /// It takes the transaction's time as one more parameter.
     pub takes_time: bool,
+    /// A `*` has become a list of columns.
+    pub has_wildcard: bool,
 }
 
 /// Why there is no translation.
@@ -136,6 +139,7 @@ struct Translator<'a> {
     source: &'a str,
     writes: Option<String>,
     takes_time: bool,
+    has_wildcard: bool,
     /// The name of the column of the last subquery that was used as a value.
     subquery_label: String,
     array_uses: ArrayUses,
@@ -184,7 +188,7 @@ pub(crate) fn translate(
         translator.statement(statement)
     })?;
     translator.array_uses.settle(&mut translator.parameters)?;
-    let Translator { parameters, writes, takes_time, folding, .. } = translator;
+    let Translator { parameters, writes, takes_time, has_wildcard, folding, .. } = translator;
     if !folding.constants.is_empty() && !in_catalog {
         for some in folding.constants.chunks(MAX_COLUMNS) {
             let failure = schema.compute(&format!("SELECT {}", some.join(", "))).err();
@@ -192,7 +196,7 @@ pub(crate) fn translate(
             bad_value.map_or(Ok(()), |error| Err(Stop::Refused(error)))?;
         }
     }
-    Ok(Translation { sql, parameters, fields, writes, takes_time })
+    Ok(Translation { sql, parameters, fields, writes, takes_time, has_wildcard })
 }
 
 impl<'a> Translator<'a> {
@@ -209,6 +213,7 @@ impl<'a> Translator<'a> {
             source,
             writes: None,
             takes_time: false,
+            has_wildcard: false,
             subquery_label: String::new(),
             array_uses: ArrayUses::default(),
             is_filter: false,
@@ -240,6 +245,7 @@ impl<'a> Translator<'a> {
         match statement {
             Statement::Query(query) => match writes::write_after_with(query) {
                 Some(write) => {
+                    clauses::check_query(query)?;
                     let with = self.with(query.with.as_ref())?;
                     self.statement(write).map(|(sql, fields)| (with + &sql, fields))
                 }

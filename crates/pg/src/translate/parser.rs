@@ -8,7 +8,7 @@ use sqlparser::tokenizer::{Token as Word, Tokenizer};
 
 use super::{Result, Stop, aggregates, rejected, too_large, unsupported};
 use crate::error::{Error, state};
-use crate::sql::{Rewrite, locking_clauses, starts_operand};
+use crate::sql::{Rewrite, locking_clauses, spell_for_parser, starts_operand};
 
 /// The memory that parsing and translating take for each token.
 const TOKEN_BYTES: usize = 400;
@@ -88,7 +88,7 @@ fn text_of(source: &str, tokens: Tokens) -> Result<String> {
             "FOR UPDATE or FOR SHARE beside an aggregate, a window, DISTINCT or UNION",
         );
     }
-    rewrite.remove_locks();
+    spell_for_parser(&mut rewrite);
     // The parser would take this operator for a column's alias.
     for at in (1..tokens.len()).filter(|&at| tokens[at].is("ISNULL")) {
         if !tokens[at - 1].is_any(&["AS", "."]) {
@@ -111,9 +111,13 @@ fn text_of(source: &str, tokens: Tokens) -> Result<String> {
     for at in glued_signs(tokens)? {
         rewrite.append(at - 1, " ");
     }
-    // The parser would take `ON` for the last result's alias.
-    if let Some(at) = conflict_after_results(tokens) {
-        rewrite.replace(at..at + 1, " WHERE true ON");
+    // The parser would take `ON` or `FOR` for the last result's alias.
+    let conflict =
+        outermost(tokens).find(|(at, _)| starts_with(&tokens[*at..], &["ON", "CONFLICT"]));
+    for at in locking_clauses(tokens).map(|it| it.start).chain(conflict.map(|it| it.0)) {
+        if ends_with_results(&tokens[..at]) {
+            rewrite.append(at - 1, " WHERE true ");
+        }
     }
     Ok(rewrite.render())
 }
@@ -141,8 +145,8 @@ fn glued_signs(tokens: Tokens) -> Result<Vec<usize>> {
     Ok(signs)
 }
 
-/// The place of an `ON CONFLICT` that follows a query's list of results at once.
-fn conflict_after_results(tokens: Tokens) -> Option<usize> {
+/// Whether the last clause of these is a query's list of results.
+fn ends_with_results(tokens: Tokens) -> bool {
     const CLAUSES: &[&str] = &[
         "SELECT",
         "VALUES",
@@ -154,17 +158,18 @@ fn conflict_after_results(tokens: Tokens) -> Option<usize> {
         "LIMIT",
         "OFFSET",
         "FETCH",
+        "FOR",
         "UNION",
         "INTERSECT",
         "EXCEPT",
     ];
-    let (on, _) =
-        outermost(tokens).find(|(at, _)| starts_with(&tokens[*at..], &["ON", "CONFLICT"]))?;
-    let starts_clause = |(at, word): &(usize, &Token)| {
-        word.is_any(CLAUSES)
-            && !tokens[..*at].last().is_some_and(|it| it.is_any(&["DISTINCT", "AS", "."]))
+    let mut depth = 0;
+    let starts_clause = |&at: &usize| {
+        depth += i32::from(tokens[at].is(")")) - i32::from(tokens[at].is("("));
+        let is_name = tokens[..at].last().is_some_and(|it| it.is_any(&["DISTINCT", "AS", "."]));
+        depth < 0 || depth == 0 && tokens[at].is_any(CLAUSES) && !is_name
     };
-    outermost(&tokens[..on]).filter(starts_clause).last()?.1.is("SELECT").then_some(on)
+    (0..tokens.len()).rev().find(starts_clause).is_some_and(|at| tokens[at].is("SELECT"))
 }
 
 /// Whether the query that these end with gives rows that stand for no single stored row.

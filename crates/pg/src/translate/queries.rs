@@ -1,8 +1,8 @@
 //! `SELECT`, `VALUES`, their unions, and `WITH`.
 
 use sqlparser::ast::{
-    self, Cte, Distinct, Expr, GroupByExpr, LimitClause, OrderByExpr, OrderByKind, OrderBySort,
-    Query, SelectItem, SetExpr, SetOperator, SetQuantifier, With,
+    self, Cte, Distinct, Expr, GroupByExpr, LimitClause, LockClause, OrderByExpr, OrderByKind,
+    OrderBySort, Query, SelectItem, SetExpr, SetOperator, SetQuantifier, With,
 };
 
 use super::casts::{Context, common_kind};
@@ -13,7 +13,7 @@ use super::padding::Padding;
 use super::scope::{Column, Scope, WithQuery, columns_of, renamed};
 use super::sets::{Sets, set_call};
 use super::term::{Kind, Origin, Term, list};
-use super::{Result, Translator, folded, refuse_any, rejected, unsupported};
+use super::{Result, Translator, clauses, folded, refuse_any, rejected, unqualified, unsupported};
 use crate::error::state;
 use crate::types::Type;
 
@@ -105,8 +105,25 @@ fn place(key: &Expr, results: &[Column]) -> Result<Option<usize>> {
     }
 }
 
+/// Refuses a locking clause that names no item of `FROM`, or whose rows may not exist.
+fn check_locked(lock: &LockClause, scope: &Scope) -> Result<()> {
+    let name = lock.of.as_ref().map(|name| unqualified(name, "")).transpose()?;
+    if let Some(name) = name.as_ref().filter(|name| scope.table(name).is_none()) {
+        return rejected(
+            "42P01",
+            format!("FOR UPDATE or FOR SHARE names {name}, which is not in FROM"),
+        );
+    }
+    let mut locked =
+        scope.tables.iter().filter(|it| name.as_ref().is_none_or(|name| it.name == *name));
+    // Only an outer join makes a table's key NULL.
+    let is_padded = locked.any(|it| it.key.iter().any(|&at| !it.columns[at].term.not_null));
+    refuse_any(&[(is_padded, "locking the nullable side of an outer join")])
+}
+
 impl Translator<'_> {
     pub(super) fn query(&mut self, query: &Query) -> Result<Select> {
+        clauses::check_query(query)?;
         self.counts.queries += 1;
         let constants = self.folding.begin_query();
         let (known, aggregates) = (self.with_queries.len(), self.counts.aggregates);
@@ -118,7 +135,7 @@ impl Translator<'_> {
         };
         let has_clauses = query.limit_clause.is_some() || query.fetch.is_some() || !with.is_empty();
         let mut select = match &*query.body {
-            SetExpr::Select(select) => deeper(|| self.select(select, keys))?,
+            SetExpr::Select(select) => deeper(|| self.select(select, keys, &query.locks))?,
             body if keys.is_empty() && !has_clauses => self.body(body)?,
             body => {
                 let select = self.body(body)?;
@@ -146,9 +163,10 @@ impl Translator<'_> {
 
     fn body(&mut self, body: &SetExpr) -> Result<Select> {
         deeper(|| match body {
-            SetExpr::Select(select) => self.select(select, &[]),
+            SetExpr::Select(select) => self.select(select, &[], &[]),
             SetExpr::Query(query) => self.query(query),
             SetExpr::Values(values) => {
+                clauses::check_values(values)?;
                 let rows =
                     self.unified_rows(values.rows.iter().map(|row| &row.content[..]), false)?;
                 let alias = self.alias();
@@ -188,6 +206,7 @@ impl Translator<'_> {
     ) -> Result<(String, Vec<Column>)> {
         let word = match operator {
             (SetOperator::Union, SetQuantifier::All) => "UNION ALL".to_owned(),
+            (SetOperator::Minus, _) => return unsupported("MINUS"),
             (operator, SetQuantifier::None | SetQuantifier::Distinct) => operator.to_string(),
             (operator, quantifier) => return unsupported(format_args!("{operator} {quantifier}")),
         };
@@ -267,19 +286,20 @@ impl Translator<'_> {
         Ok(term.chosen_by(sql))
     }
 
-    fn select(&mut self, select: &ast::Select, keys: &[OrderByExpr]) -> Result<Select> {
+    fn select(
+        &mut self,
+        select: &ast::Select,
+        keys: &[OrderByExpr],
+        locks: &[LockClause],
+    ) -> Result<Select> {
+        clauses::check_select(select)?;
         let groups = match &select.group_by {
             GroupByExpr::Expressions(groups, modifiers) if modifiers.is_empty() => groups,
             _ => return unsupported("this form of GROUP BY"),
         };
         refuse_any(&[
             (matches!(select.distinct, Some(Distinct::On(_))) && self.is_stored, "DISTINCT ON"),
-            (select.into.is_some(), "SELECT INTO"),
             (!select.named_window.is_empty() && !self.is_stored, "a named window"),
-            (select.projection.is_empty(), "a SELECT of no columns"),
-            (select.top.is_some() || select.qualify.is_some(), "TOP or QUALIFY"),
-            (select.prewhere.is_some() || !select.connect_by.is_empty(), "PREWHERE or CONNECT BY"),
-            (!select.sort_by.is_empty() || !select.lateral_views.is_empty(), "SORT BY or VIEW"),
         ])?;
         let (depth, aliases) =
             (self.scopes.len(), self.audit.as_ref().map_or(0, |it| it.aliases.len()));
@@ -290,6 +310,7 @@ impl Translator<'_> {
             }));
         }
         let (from, scope) = self.from(&select.from)?;
+        locks.iter().try_for_each(|lock| check_locked(lock, &scope))?;
         self.scopes.push(Scope { uses: Uses::new(!groups.is_empty()), ..scope });
         let aggregates = self.counts.aggregates;
         let is_set = |item: &&SelectItem| {
@@ -432,6 +453,7 @@ impl Translator<'_> {
         term: &Term,
         results: &[Column],
     ) -> Result<String> {
+        clauses::check_key(key)?;
         check_sortable(term)?;
         self.audit_key(&key.expr, term, results)?;
         let descends = match key.options.sort {
@@ -450,7 +472,7 @@ impl Translator<'_> {
         let one = Expr::value(ast::Value::Number("1".to_owned(), false));
         let (mut limit, offset) = match &query.limit_clause {
             None => (None, None),
-            Some(LimitClause::LimitOffset { limit, offset, .. }) => {
+            Some(LimitClause::LimitOffset { limit, offset, limit_by: _ }) => {
                 (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
             }
             Some(_) => return rejected(state::SYNTAX, "LIMIT #,# syntax is not supported"),
@@ -494,6 +516,7 @@ impl Translator<'_> {
         let Some(with) = with else { return Ok(String::new()) };
         let (mut definitions, outer) = (Vec::new(), self.with_queries.len());
         for (at, cte) in with.cte_tables.iter().enumerate() {
+            clauses::check_with_query(cte)?;
             let name = folded(&cte.alias.name)?;
             if self.with_queries[outer..].iter().any(|it| it.name == name) {
                 return rejected(

@@ -121,6 +121,7 @@ pub(super) fn columns_of(alias: &str, inner: &[Column]) -> Vec<Column> {
 }
 
 pub(super) fn renamed(mut columns: Vec<Column>, alias: &TableAlias) -> Result<Vec<Column>> {
+    super::clauses::check_alias(alias)?;
     if alias.columns.len() > columns.len() {
         return rejected("42P10", format!("{} has only {} columns", alias.name, columns.len()));
     }

@@ -92,6 +92,7 @@ impl Translator<'_> {
         function: &Function,
         sets: &mut Sets,
     ) -> Result<Term> {
+        super::clauses::check_call(function)?;
         let (name, random_values) =
             (unqualified(&function.name, "pg_catalog")?, self.counts.random_values);
         let list = self.set(&name, arguments_of(function)?.unwrap_or_default())?;

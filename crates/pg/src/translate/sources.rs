@@ -15,7 +15,8 @@ use super::sets::{Sets, set_call};
 use super::spellings::Index;
 use super::term::{Kind, Origin, Term};
 use super::{
-    MAX_COLUMNS, Result, Stop, Translator, folded, rejected, too_large, unqualified, unsupported,
+    MAX_COLUMNS, Result, Stop, Translator, clauses, folded, rejected, too_large, unqualified,
+    unsupported,
 };
 use crate::names;
 use crate::types::{Type, by_affinity};
@@ -160,6 +161,7 @@ impl Translator<'_> {
     /// The columns of a `*` after these qualifiers.
     fn wildcard(&mut self, qualifiers: &[String]) -> Result<Vec<Column>> {
         check_qualifiers(qualifiers)?;
+        self.has_wildcard = true;
         for scope in self.scopes.iter_mut().rev() {
             match scope.reached_by(qualifiers).map(<[_]>::to_vec) {
                 Some(columns) if columns.is_empty() => {
@@ -257,9 +259,10 @@ impl Translator<'_> {
         let (mut sql, mut scope) = self.source(&item.relation, earlier)?;
         for join in &item.joins {
             use JoinOperator::*;
+            clauses::check_join(join)?;
             let (word, constraint) = match &join.join_operator {
                 Join(on) | Inner(on) => ("JOIN", on),
-                CrossJoin(on) => ("CROSS JOIN", on),
+                CrossJoin(on @ JoinConstraint::None) => ("CROSS JOIN", on),
                 Left(on) | LeftOuter(on) => ("LEFT JOIN", on),
                 Right(on) | RightOuter(on) => ("RIGHT JOIN", on),
                 FullOuter(on) => ("FULL JOIN", on),
@@ -364,6 +367,7 @@ impl Translator<'_> {
 
     /// Only a function or a `LATERAL` query sees the `earlier` items of its `FROM`.
     fn source(&mut self, source: &TableFactor, earlier: &[&Scope]) -> Result<(String, Scope)> {
+        clauses::check_source(source)?;
         let (own, mut is_lateral) = (self.alias(), false);
         let (sql, mut relation, alias) = match source {
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
@@ -381,8 +385,8 @@ impl Translator<'_> {
                 (sql, columns, is_lateral) = self.lateral(subquery, &own, earlier)?;
                 (sql, Relation { columns, ..Relation::default() }, alias)
             }
-            TableFactor::Table { name, alias, args, sample: None, with_hints, .. }
-                if with_hints.is_empty() && (args.is_none() || is_table_too(name)) =>
+            TableFactor::Table { name, alias, args, with_ordinality: false, .. }
+                if args.as_ref().is_none_or(|it| it.args.is_empty() && is_table_too(name)) =>
             {
                 let (sql, relation) = self.relation(name, &own)?;
                 (sql, relation, alias)
@@ -402,9 +406,7 @@ impl Translator<'_> {
                     earlier,
                 );
             }
-            TableFactor::UNNEST {
-                array_exprs, alias, with_ordinality, with_offset: false, ..
-            } => {
+            TableFactor::UNNEST { array_exprs, alias, with_ordinality, .. } => {
                 let call = (&vec![Ident::new("unnest")].into(), array_exprs.iter().collect());
                 return self.set_source(call, *with_ordinality, alias.as_ref(), earlier);
             }

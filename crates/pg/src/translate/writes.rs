@@ -14,7 +14,8 @@ use super::targets::{Target, Targets, check_distinct, is_default};
 use super::term::{Kind, Term};
 use super::upserts::{holding_once, without_repeats};
 use super::{
-    Result, Stop, Translator, folded, parser, refuse_any, rejected, unqualified, unsupported,
+    Result, Stop, Translator, clauses, folded, parser, refuse_any, rejected, unqualified,
+    unsupported,
 };
 use crate::error::state;
 use crate::names;
@@ -58,6 +59,7 @@ impl<'a> Translator<'a> {
     }
 
     fn written_source(&mut self, source: &TableWithJoins) -> Result<(&'a Table, Scope)> {
+        clauses::check_source(&source.relation)?;
         match &source.relation {
             TableFactor::Table { name, alias, args: None, .. }
                 if source.joins.is_empty() && alias.iter().all(|it| it.columns.is_empty()) =>
@@ -69,10 +71,7 @@ impl<'a> Translator<'a> {
     }
 
     pub(super) fn insert(&mut self, insert: &Insert) -> Result<(String, Vec<Field>)> {
-        refuse_any(&[
-            (insert.overriding.is_some(), "OVERRIDING"),
-            (!insert.into, "INSERT without INTO"),
-        ])?;
+        clauses::check_insert(insert)?;
         let TableObject::TableName(name) = &insert.table else {
             return unsupported("a write to anything but one table");
         };
@@ -300,7 +299,7 @@ impl<'a> Translator<'a> {
     }
 
     pub(super) fn update(&mut self, update: &Update) -> Result<(String, Vec<Field>)> {
-        refuse_any(&[(update.limit.is_some() || !update.order_by.is_empty(), "UPDATE … LIMIT")])?;
+        clauses::check_update(update)?;
         let (table, scope) = self.written_source(&update.table)?;
         let others = match &update.from {
             Some(UpdateTableFromKind::AfterSet(list) | UpdateTableFromKind::BeforeSet(list)) => {
@@ -324,11 +323,9 @@ impl<'a> Translator<'a> {
     }
 
     pub(super) fn delete(&mut self, delete: &Delete) -> Result<(String, Vec<Field>)> {
-        refuse_any(&[(delete.limit.is_some() || !delete.order_by.is_empty(), "DELETE … LIMIT")])?;
+        clauses::check_delete(delete)?;
         let (table, scope) = match &delete.from {
-            FromTable::WithFromKeyword(list) if list.len() == 1 && delete.tables.is_empty() => {
-                self.written_source(&list[0])?
-            }
+            FromTable::WithFromKeyword(list) if list.len() == 1 => self.written_source(&list[0])?,
             _ => return unsupported("a write to anything but one table"),
         };
         let using = self.enter(scope, delete.using.as_deref().unwrap_or_default())?;

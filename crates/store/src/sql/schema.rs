@@ -31,6 +31,8 @@ pub struct Schema {
     base: Option<Arc<Catalog>>,
     /// What was made for it fits no other version.
     is_exact: bool,
+    /// What was made for it depends on every column of the tables that it names.
+    spells_out_columns: bool,
     hash: OnceLock<u128>,
     normaliser: OnceLock<Normaliser>,
 }
@@ -57,6 +59,12 @@ impl Schema {
     pub fn drafted(&self, catalog: Catalog) -> Arc<Self> {
         let (catalog, base) = (Arc::new(catalog), Some(self.catalog.clone()));
         Arc::new(Self { catalog, base, ..Self::default() })
+    }
+
+    /// The same schema, for a translation in which a `*` has become a list of columns.
+    pub fn spelling_out_columns(&self) -> Arc<Self> {
+        let (catalog, base) = (self.catalog.clone(), self.base.clone());
+        Arc::new(Self { catalog, base, spells_out_columns: true, ..Self::default() })
     }
 
     /// Stands for whichever schema has this version, for a statement that names nothing.
@@ -138,7 +146,7 @@ impl Schema {
 
     /// Whether `sql` means under `new` what it means under this schema.
     fn agrees_with(&self, new: &Catalog, sql: &str) -> bool {
-        let mut words = Words::default();
+        let mut words = Words { has_wildcard: self.spells_out_columns, ..Words::default() };
         words.read(sql);
         let (tables, views) = self.catalog.named_in(&words.tokens);
         views.iter().for_each(|view| words.read(&view.sql));

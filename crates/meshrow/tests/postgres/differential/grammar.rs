@@ -252,7 +252,7 @@ pub const READS: &str = "SELECT <!>, <!>
     SELECT id, s FROM #a WHERE [id = 3|s = 'abc'|b = 'true'|i > -1 AND f < 2.5|z >= '2027-01-05'|n = 7 - 0]
     SELECT id, n, i, <!> FROM #a ORDER BY <*> [ASC|DESC|NULLS FIRST|DESC NULLS LAST|], id [LIMIT 3|OFFSET 2|LIMIT ALL|LIMIT NULL OFFSET 1|FETCH FIRST 2 ROWS ONLY|]
     SELECT <*> AS w, id FROM #a ORDER BY [1|w] [DESC|], 2
-    SELECT id FROM #a WHERE id % 2 = $ AND (<b>) ORDER BY id FOR [UPDATE|SHARE|NO KEY UPDATE] [SKIP LOCKED|NOWAIT|] LIMIT 1
+    SELECT id FROM #a WHERE id % 2 = $ AND (<b>) ORDER BY id FOR [UPDATE|SHARE|NO KEY UPDATE] LIMIT 1
     SELECT DISTINCT <=> FROM #a
     SELECT DISTINCT ON (w) <=> AS w, id, <!> FROM #a ORDER BY 1 [DESC|NULLS FIRST|], [<*> DESC, |]id [LIMIT 2|]
     SELECT DISTINCT ON (b, i % 2) id, count(*) OVER () FROM #a ORDER BY i % 2, b DESC, id DESC

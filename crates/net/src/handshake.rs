@@ -34,6 +34,8 @@
 //! reason is a fork, and otherwise zeros. A ticket is `ticket-FLEET-DECREE-SEED`, with its private
 //! key's seed in hexadecimal.
 //!
+//! A connection that names the datagram lane is a [trial of its path](crate::narrow).
+//!
 //! A **record** is a `u16` length and a Noise message (text and a 16-byte tag). The records' text
 //! is a run of **frames**, each a LEB128 length and its bytes. A frame's bytes may span records;
 //! its length may not. A connection replaces any earlier one with its stream id, which keeps a lane

@@ -21,9 +21,9 @@ use tokio::{
 };
 
 use crate::{
-    Address, Shared,
+    Address, Lane, Shared,
     handshake::{self, Hello},
-    lock,
+    lock, narrow,
     record::Decoder,
     trust::Proof,
 };
@@ -98,6 +98,9 @@ async fn serve(
         return shared.tally.refused.add(1);
     };
     drop(place);
+    if hello.lane == Lane::Datagram {
+        return narrow::witness(&shared, stream, hello.advertised).await;
+    }
     let _open = shared.tally.connections.hold();
     let (lease, replaced) = oneshot::channel();
     lock(&streams).insert(hello.stream, lease);
@@ -132,7 +135,6 @@ async fn admit(
     };
     match result {
         Ok((cipher, mut hello, proof)) => {
-            hello.lane = hello.lane.connection();
             if let Address::Ip(socket) = &mut hello.advertised
                 && socket.ip().is_unspecified()
             {

@@ -15,6 +15,7 @@ mod inbox;
 mod key;
 mod log_limit;
 mod names;
+mod narrow;
 mod outbound;
 mod outbox;
 mod record;
@@ -52,11 +53,16 @@ pub use trust::{Judge, Refusal};
 
 use crate::{
     counters::Tally, datagram::Datagrams, handshake::Identity, inbox::Inbox, log_limit::LogLimit,
-    outbox::Outbox, trust::Trust,
+    narrow::NarrowPaths, outbox::Outbox, trust::Trust,
 };
 
 /// The largest frame, in bytes.
 pub const MAX_FRAME: usize = 8 << 20;
+/// The largest IP packet that peers send: the least that IPv6 lets a link carry. A path that drops
+/// larger ones in silence is common, and TCP alone never recovers from it.
+const LEAST_MTU: usize = 1280;
+/// What is left of that after the headers of IPv6 and TCP. TCP's options count against it.
+const MAX_SEGMENT: u32 = LEAST_MTU as u32 - 40 - 20;
 /// The longest node name or region, in bytes.
 const MAX_LABEL: usize = 255;
 /// The longest prefix that datagrams leave off.
@@ -144,6 +150,7 @@ struct Shared {
     log_limit: LogLimit,
     stream_ids: RandomState,
     names: Names,
+    narrow: NarrowPaths,
     refusal: Mutex<Option<(Address, String)>>,
     /// The latest word of a peer's judge, until it is taken.
     verdict: Mutex<Option<(Address, Refusal)>>,
@@ -208,6 +215,7 @@ impl Transport {
         tasks.spawn(datagrams.clone().keep_time(shaping::FineTimer::new().map_err(fail)?));
         let (far, reader) = far::open(datagrams.clone(), tally.clone()).map_err(fail)?;
         let (inbox, events) = inbox::channel(reader);
+        let (narrow, stalled) = NarrowPaths::new();
         let shared = Arc::new(Shared {
             identity: Identity { name, region },
             bound,
@@ -226,10 +234,12 @@ impl Transport {
             log_limit: LogLimit::default(),
             stream_ids: RandomState::new(),
             names: Names::default(),
+            narrow,
             refusal: Mutex::default(),
             verdict: Mutex::default(),
         });
         tasks.spawn(inbound::accept_forever(listener, shared.clone()));
+        tasks.spawn(narrow::try_stalled_paths(shared.clone(), stalled));
         Ok((
             Transport { shared, tasks: Arc::new(Mutex::new(tasks)), runtime: Handle::current() },
             events,
@@ -351,6 +361,11 @@ impl Transport {
     pub fn refusal(&self) -> Option<String> {
         lock(&self.shared.refusal).as_ref().map(|(peer, reason)| format!("peer {peer}: {reason}"))
     }
+
+    /// A warning, while a path to or from a peer drops packets that every path must carry.
+    pub fn narrow_paths(&self) -> Option<String> {
+        self.shared.narrow.warning()
+    }
 }
 
 fn listen_on(addr: SocketAddr) -> io::Result<(tokio::net::TcpListener, SocketAddr)> {
@@ -365,6 +380,8 @@ fn socket_for(addr: SocketAddr) -> io::Result<TcpSocket> {
     // Also on dialling sockets: one that happens to take a stopped node's port must not block its restart.
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
+    // The size is announced as the connection opens, so it binds the other end too.
+    socket2::SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT)?;
     Ok(socket)
 }
 

@@ -60,6 +60,17 @@ pub(crate) async fn serve(shared: Arc<Shared>, route: Route, wake: Arc<Notify>) 
     }
 }
 
+/// Opens a connection for a [trial](crate::narrow). It names the lane that has none of its own.
+pub(crate) async fn open_trial(
+    shared: &Shared,
+    to: Address,
+) -> Result<(TcpStream, TransportState), HandshakeError> {
+    let (route, wake) = (Route { to, lane: Lane::Datagram }, &Notify::new());
+    let sender = Sender { shared, route, wake, path: None, unconfirmed: None };
+    let (stream, (cipher, ..)) = sender.dial(None, Challenge::default()).await?;
+    Ok((stream, cipher))
+}
+
 type Dialled = Result<(TcpStream, (TransportState, Identity, Proof)), HandshakeError>;
 
 struct Sender<'a> {
@@ -284,6 +295,7 @@ impl Sender<'_> {
             HandshakeError::Distrusted(refusal) => _ = shared.note_refusal(peer, refusal),
             _ => {}
         }
+        shared.narrow.on_error(peer, error);
         shared.inbox.report_unreachable(peer);
     }
 }

@@ -40,6 +40,7 @@ mod members;
 mod monitoring;
 mod moves;
 mod moving_data;
+mod narrow_paths;
 mod outside;
 mod overload;
 mod passing;

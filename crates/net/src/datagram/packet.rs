@@ -27,8 +27,8 @@ use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 pub(super) const HEADER: usize = 5;
 pub(super) const TAG: usize = 16;
-/// What fits an MTU of 1,280 after the headers of IPv6 and UDP.
-pub(super) const MAX_PACKET: usize = 1280 - 40 - 8;
+/// What is left after the headers of IPv6 and UDP.
+pub(super) const MAX_PACKET: usize = crate::LEAST_MTU - 40 - 8;
 /// The first byte's top bit, by which the kernel chooses the socket that gets the datagram.
 pub(super) const PATIENT_BIT: u32 = 7;
 /// The low bits of a datagram's number that are sent.

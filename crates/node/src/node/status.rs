@@ -50,6 +50,7 @@ impl Node {
             snapshot: disk.catch_up.map(snapshot_status),
             diverged: disk.divergence.is_some() || disk.mended.is_some(),
             warnings: (self.estranged_warning().into_iter())
+                .chain(self.0.transport.narrow_paths())
                 .chain(self.stalled_vote())
                 .chain(self.0.reload_warning.lock().clone())
                 .chain(disk.divergence.map(of_rows))

@@ -75,7 +75,7 @@ impl Node {
         stuck.or_else(|| self.stalled_vote().map(|cause| (State::ReadOnly, cause)))
     }
 
-    /// The gate's view, with any refusal by a peer or snapshot under way that explains it.
+    /// The gate's view, with any refusal by a peer, snapshot under way or narrow path that explains it.
     fn gate_state(&self) -> Health {
         let mut health = self.0.gate.borrow().health();
         if let Some(reason) = &mut health.reason {
@@ -83,7 +83,8 @@ impl Node {
                 *reason = format!("{reason} ({refusal})");
             }
             let disk = self.0.disk.stats();
-            for detail in disk.catch_up.iter().map(ToString::to_string).chain(disk.snapshot_error) {
+            let details = disk.catch_up.iter().map(ToString::to_string).chain(disk.snapshot_error);
+            for detail in details.chain(self.0.transport.narrow_paths()) {
                 *reason = format!("{reason}; {detail}");
             }
         }

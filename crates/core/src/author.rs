@@ -159,6 +159,12 @@ impl Author {
             Control::Notice { .. } => deps.extend(fleet_state.frontier()),
             // Only a fleet state that has the decree of format 5 saves it.
             Control::Resigns(_) => deps.push(fleet_state.decree_stamp()),
+            // A member then knows which origins have ended, and so names them in its answer.
+            Control::Reservation => {
+                fleet_state.has_format_6().then_some(())?;
+                deps.extend(fleet_state.unretired().filter_map(|(_, member)| member.started));
+                deps.push(fleet_state.decree_stamp());
+            }
             Control::Key(key) => {
                 let member = fleet_state.origins().get(&self.origin)?.member;
                 fleet_state.awaits_key(member, *key).then_some(())?;

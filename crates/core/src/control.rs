@@ -71,6 +71,8 @@ pub enum Control {
     },
     /// Whether the author's run wants no seat among the voters, since it means to leave. Since format 5.
     Resigns(bool),
+    /// The marker of a [reservation](crate::reservation). Since format 6.
+    Reservation,
 }
 
 impl Control {

@@ -46,6 +46,7 @@ pub mod mapped;
 pub mod overlay;
 pub mod preview;
 pub mod replica;
+pub mod reservation;
 pub mod rows;
 pub mod sorted_map;
 pub mod state;

@@ -12,7 +12,8 @@
 //!   begins them with one on time zero if the mark shows that the disk has lost nothing of that
 //!   origin. A replay of several stranded writes has three more on time zero before its key's, for
 //!   each origin of those writes. They carry that origin, and the first and last of its times.
-//! - Control: 0 in a transaction of rows. Otherwise 1 and a `Control`, and there are no effects.
+//! - Kind: 0 in a transaction of rows. Or 1 and a `Control`, and there are no effects. Or, since
+//!   format 6, 2 and an [`Undo`].
 //!
 //! Transactions travel as *fragments*. One of up to 64 KiB is variant 0 and its bytes. A longer one
 //! is cut into parts of 4,700 bytes, or of 64 KiB if it is over 256 KiB, each variant 1, the
@@ -55,9 +56,27 @@ pub struct Txn {
     id: TxnId,
     time: Micros,
     deps: Vec<HlcTimestamp>,
-    control: Option<Box<Control>>,
+    kind: Kind,
     head: Bytes,
     rows: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Kind {
+    Rows,
+    Control(Box<Control>),
+    Undo(Box<Undo>),
+}
+
+/// What an undo says of itself. Its effects merge like any others, and there may be none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Undo {
+    /// A client's transaction, and never another undo.
+    pub target: HlcTimestamp,
+    /// Whether that counts from now on, as it does once its undo is undone.
+    pub stands: bool,
+    /// False if it was forced past writes that it could not see.
+    pub is_exact: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,32 +85,26 @@ struct Head {
     time: Micros,
     /// Each time is the distance back from `time`, which is shorter than the time itself.
     deps: Vec<HlcTimestamp>,
-    control: Option<Box<Control>>,
+    kind: Kind,
 }
 
 impl Txn {
     /// Builds a transaction of row effects. Every dependency must be older than `time`.
     pub fn of_rows(id: TxnId, time: Micros, deps: Vec<HlcTimestamp>, rows: Bytes) -> Self {
-        Self::build(id, time, deps, None, rows)
+        Self::build(id, time, deps, Kind::Rows, rows)
     }
 
     /// Builds a bookkeeping transaction. Every dependency must be older than `time`.
     pub fn of_control(id: TxnId, time: Micros, deps: Vec<HlcTimestamp>, control: Control) -> Self {
-        Self::build(id, time, deps, Some(Box::new(control)), Bytes::new())
+        Self::build(id, time, deps, Kind::Control(Box::new(control)), Bytes::new())
     }
 
-    fn build(
-        id: TxnId,
-        time: Micros,
-        deps: Vec<HlcTimestamp>,
-        control: Option<Box<Control>>,
-        rows: Bytes,
-    ) -> Self {
+    fn build(id: TxnId, time: Micros, deps: Vec<HlcTimestamp>, kind: Kind, rows: Bytes) -> Self {
         let ages = deps.iter().map(|dep| HlcTimestamp { time: time - dep.time, ..*dep }).collect();
-        let head = Head { id, time, deps: ages, control };
+        let head = Head { id, time, deps: ages, kind };
         let encoded = postcard::to_extend(&head, Vec::with_capacity(USUAL_HEAD_BYTES));
         let encoded = encoded.expect("a head always encodes");
-        Self { id, time, deps, control: head.control, head: encoded.into(), rows }
+        Self { id, time, deps, kind: head.kind, head: encoded.into(), rows }
     }
 
     /// Reads a transaction, sharing `bytes`. The row effects are not looked at.
@@ -101,7 +114,7 @@ impl Txn {
         if head.id.version == 0 || head.time > Micros::MAX / 2 {
             return Err(DecodeError::Invalid("version or time out of range"));
         }
-        if head.control.is_some() && !rest.is_empty() {
+        if matches!(head.kind, Kind::Control(_)) && !rest.is_empty() {
             return Err(DecodeError::Invalid("row effects in a control transaction"));
         }
         for dep in &mut head.deps {
@@ -111,9 +124,12 @@ impl Txn {
             dep.time = head.time - dep.time;
         }
         let rows = bytes.split_off(bytes.len() - rest.len());
-        let Head { id, time, deps, control } = head;
-        let control = control.map(|control| Box::new(control.upgraded()));
-        Ok(Self { id, time, deps, control, head: mapped::into_memory(bytes), rows })
+        let Head { id, time, deps, kind } = head;
+        let kind = match kind {
+            Kind::Control(control) => Kind::Control(Box::new(control.upgraded())),
+            kind => kind,
+        };
+        Ok(Self { id, time, deps, kind, head: mapped::into_memory(bytes), rows })
     }
 
     pub fn id(&self) -> TxnId {
@@ -133,7 +149,7 @@ impl Txn {
     /// zero, which every release takes as met.
     pub fn with_tag(mut self, tag: u64) -> Self {
         self.deps.push(HlcTimestamp { time: 0, origin: OriginId(tag) });
-        Self::build(self.id, self.time, self.deps, self.control, self.rows)
+        Self::build(self.id, self.time, self.deps, self.kind, self.rows)
     }
 
     pub fn tag(&self) -> Option<u64> {
@@ -147,7 +163,7 @@ impl Txn {
         }
         let words = spans.iter().flat_map(|span| [span.origin.0, span.first, span.last]);
         self.deps.extend(words.map(|word| HlcTimestamp { time: 0, origin: OriginId(word) }));
-        Self::build(self.id, self.time, self.deps, self.control, self.rows)
+        Self::build(self.id, self.time, self.deps, self.kind, self.rows)
     }
 
     pub fn replayed(&self) -> impl Iterator<Item = Span> {
@@ -161,7 +177,16 @@ impl Txn {
     }
 
     pub fn control(&self) -> Option<&Control> {
-        self.control.as_deref()
+        if let Kind::Control(control) = &self.kind { Some(control) } else { None }
+    }
+
+    /// Makes a transaction of rows an undo.
+    pub fn with_undo(self, undo: Undo) -> Self {
+        Self::build(self.id, self.time, self.deps, Kind::Undo(Box::new(undo)), self.rows)
+    }
+
+    pub fn undo(&self) -> Option<Undo> {
+        if let Kind::Undo(undo) = &self.kind { Some(**undo) } else { None }
     }
 
     /// The encoded row effects; empty in a control transaction.

@@ -11,7 +11,9 @@ impl FleetState {
     pub fn apply<'t>(&mut self, txn: &'t Txn) -> Option<&'t Decree> {
         let stamp = txn.stamp();
         debug_assert_eq!(self.check(txn), Verdict::Ready, "applying {:?}", txn.id());
-        self.clock = self.clock.max(stamp.time);
+        // Whoever holds a marker stamps beyond the time that it reserves.
+        let reserves = matches!(txn.control(), Some(Control::Reservation));
+        self.clock = self.clock.max(stamp.time + Micros::from(reserves));
         match txn.control() {
             Some(Control::Found { fleet, member, member_info, format }) => {
                 self.fleet = *fleet;
@@ -30,14 +32,15 @@ impl FleetState {
             "{:?} breaks its origin's order",
             txn.id()
         );
-        if !txn.rows().is_empty() {
+        if !txn.rows().is_empty() || txn.undo().is_some() {
             origin.wrote = LastWrite { time: stamp.time, before: origin.time };
         }
         (origin.version, origin.time) = (txn.id().version, stamp.time);
         let author = origin.member;
         match txn.control() {
             None => self.last_rows = self.last_rows.max(stamp.time),
-            Some(Control::Found { .. } | Control::FoundInFormat1 { .. }) => {}
+            Some(Control::Found { .. } | Control::FoundInFormat1 { .. } | Control::Reservation) => {
+            }
             Some(Control::Understands(format)) => origin.understands = *format,
             Some(Control::Resigns(resigns)) => origin.resigns = *resigns,
             Some(Control::Key(key)) => self.note_key(author, (stamp, *key)),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::{Job, Replication, Schedule, Write, large};
 use crate::control::Control;
 use crate::fleet_state::{FleetState, Verdict};
+use crate::reservation::latest_stamp;
 use crate::txn::Txn;
 
 /// The tables, the log and the fleet state that a batch changes. After any error they must be
@@ -164,8 +165,14 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
             }
             Job::Replication(job) => {
                 let is_start = matches!(job, Replication::Author(Control::Start { .. }));
+                let is_marker = matches!(job, Replication::Author(Control::Reservation));
                 let txn = large::admit(storage, job).and_then(|job| complete(storage, job));
                 txn.map_or(Ok(()), |txn| apply(storage, batch, txn))?;
+                if let [marker] = &batch.txns[before..]
+                    && is_marker
+                {
+                    storage.schedule(|schedule| schedule.on_marker(latest_stamp(marker)));
+                }
                 if is_start && batch.txns.len() > before {
                     let report = storage.fleet_state().report_with_start().map(Control::Report);
                     let txn = report.and_then(|draft| storage.author(draft));

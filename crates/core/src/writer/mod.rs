@@ -8,6 +8,7 @@ mod batch;
 mod clients;
 mod large;
 mod pace;
+mod reserving;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 pub use self::batch::{Committed, Failed, Storage, run_batch};
 pub use self::pace::{Backlog, TARGET_EXCESS};
+pub use self::reserving::ANSWER_TIME;
 pub use self::schedule::Schedule;
 use crate::control::Control;
 use crate::txn::Txn;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::clients::{Claim, Clients};
 use super::large::Large;
 use super::pace::{Backlog, Pace};
+use super::reserving::Reserving;
 use super::{Job, Replication, SORTED_BYTES, Write};
 use crate::control::{Control, Decree};
 
@@ -43,8 +44,9 @@ pub struct Schedule<W> {
     /// The engine bounds these.
     pub(super) replication: VecDeque<Replication>,
     pub(super) large: Large,
+    pub(super) reserving: Option<Reserving>,
     pace: Pace,
-    now: Duration,
+    pub(super) now: Duration,
     /// How much more of the writer's time, in seconds, clients have had than replication while
     /// both had a right to it.
     client_lead: f64,
@@ -68,6 +70,7 @@ impl<W> Default for Schedule<W> {
             write_bytes: 0,
             replication: VecDeque::new(),
             large: Large::default(),
+            reserving: None,
             pace: Pace::default(),
             now: Duration::ZERO,
             client_lead: 0.0,
@@ -111,7 +114,10 @@ impl<W: Write> Schedule<W> {
     }
 
     pub fn push_replication(&mut self, job: Replication) {
-        self.replication.push_back(job);
+        match &mut self.reserving {
+            Some(reserving) => self.replication.extend(reserving.admit(job)),
+            None => self.replication.push_back(job),
+        }
     }
 
     /// Gives the write back if too many are waiting.
@@ -176,17 +182,27 @@ impl<W: Write> Schedule<W> {
         !self.first.is_empty()
             || !self.replication.is_empty()
             || self.large.is_prepared()
-            || self.clients.next(self.now).is_some_and(may_run)
+            || self.next_client().is_some_and(may_run)
     }
 
-    /// If writes are waiting although there is no next job: how soon to ask again.
+    fn next_client(&self) -> Option<(Claim, usize)> {
+        self.clients.next(self.now).filter(|_| self.reserving.is_none())
+    }
+
+    /// If jobs may be waiting although there is no next job: how soon to ask again.
     pub fn rest(&self) -> Option<Duration> {
+        if let Some(reserving) = &self.reserving {
+            return Some(reserving.time_left(self.now));
+        }
         (self.clients.len() > 0).then(|| self.pace.wait().min(LOOK_EVERY))
     }
 
-    fn advance(&mut self, now: Duration) {
+    pub(super) fn advance(&mut self, now: Duration) {
         self.now = self.now.max(now);
         self.pace.advance(self.now);
+        if self.reserving.as_ref().is_some_and(|it| it.time_left(self.now).is_zero()) {
+            self.end_reservation();
+        }
     }
 
     /// When a batch that begins now stops taking jobs.
@@ -222,7 +238,7 @@ impl<W: Write> Schedule<W> {
             self.clients.note_running(&write);
             return Some(Job::Write(write));
         }
-        let next = self.clients.next(self.now);
+        let next = self.next_client();
         if self.is_clients_turn(next.map(|(claim, _)| claim)) {
             let write = self.clients.pop(next?)?;
             self.write_bytes -= counted_bytes(&write);

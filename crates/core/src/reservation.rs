@@ -1,0 +1,89 @@
+//! Lets a node write a transaction that has seen every write with an earlier stamp. An undo needs
+//! that: each write is then either among those that it weighs, or later, and later writes win.
+//!
+//! 1. The node writes a [marker](crate::control::Control::Reservation), which reserves the stamp
+//!    just after it. Whoever holds the marker stamps beyond that.
+//! 2. Each member [answers](Answer) once it holds the marker, and the node fetches what they name.
+//! 3. The node commits under the reserved stamp, if its [`Basis`] is still what it planned on.
+//!
+//! Meanwhile the [schedule](crate::writer::Schedule::reserve) holds back all that would spoil step 3.
+//! That only makes it likely to succeed. Safety rests on the checks here, so the schedule may give
+//! up at any moment, and a crash needs no repair.
+
+use serde::{Deserialize, Serialize};
+
+use crate::control::Control;
+use crate::fleet_state::FleetState;
+use crate::ids::{HlcTimestamp, MemberId, OriginId};
+use crate::txn::Txn;
+
+/// The stamp that a marker reserves, or any other transaction's own.
+pub fn latest_stamp(txn: &Txn) -> HlcTimestamp {
+    let is_marker = matches!(txn.control(), Some(Control::Reservation));
+    HlcTimestamp { time: txn.stamp().time + u64::from(is_marker), ..txn.stamp() }
+}
+
+/// The marker that reserves a stamp.
+pub fn marker_of(reserved: HlcTimestamp) -> HlcTimestamp {
+    HlcTimestamp { time: reserved.time - 1, ..reserved }
+}
+
+/// All that may have reached the fleet through one member. It must not answer while it has drafted
+/// a migration, whose rows are stamped long before they commit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    /// The start of its run.
+    pub started: Option<HlcTimestamp>,
+    pub schema_number: u64,
+    /// Its own last transaction, and the last write that it holds of each origin that has ended.
+    pub ends: Vec<HlcTimestamp>,
+}
+
+impl Answer {
+    pub fn of(fleet_state: &FleetState, member: MemberId) -> Self {
+        let started = fleet_state.member(member).and_then(|it| it.started);
+        let own = started.and_then(|HlcTimestamp { origin, .. }| {
+            Some(HlcTimestamp { origin, time: fleet_state.origins().get(&origin)?.time })
+        });
+        let mut ends = fleet_state.frontier();
+        ends.retain(|it| fleet_state.is_ended(it.origin));
+        ends.extend(own);
+        Self { started, schema_number: fleet_state.schema_number(), ends }
+    }
+}
+
+/// What a node held when it planned a transaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Basis {
+    pub schema_number: u64,
+    /// Each member that may write, with the start of its run.
+    pub runs: Vec<(MemberId, Option<HlcTimestamp>)>,
+    pub writes: Vec<HlcTimestamp>,
+}
+
+impl Basis {
+    pub fn of(fleet_state: &FleetState) -> Self {
+        Self {
+            schema_number: fleet_state.schema_number(),
+            runs: fleet_state.unretired().map(|(id, member)| (id, member.started)).collect(),
+            writes: fleet_state.frontier(),
+        }
+    }
+
+    /// Whether `origin` may now commit under `reserved` what it planned on this basis.
+    pub fn allows(
+        &self,
+        fleet_state: &FleetState,
+        origin: OriginId,
+        reserved: HlcTimestamp,
+    ) -> bool {
+        let last =
+            fleet_state.origins().get(&origin).map(|it| HlcTimestamp { time: it.time, origin });
+        let decrees = [fleet_state.decree_stamp(), fleet_state.schema_stamp()];
+        last == Some(marker_of(reserved))
+            && fleet_state.clock() <= reserved.time
+            // The transaction depends on these, so even a tie will not do.
+            && self.writes.iter().chain(&decrees).all(|it| it.time < reserved.time)
+            && *self == Self::of(fleet_state)
+    }
+}

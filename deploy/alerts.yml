@@ -66,10 +66,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds writes that the fleet lacks. Replay or discard them."
       - alert: MeshrowContentsDiverged
-        expr: increase(meshrow_rows_mended_total[1h]) > 0 or meshrow_diverged == 1
-        labels: { severity: ticket }
+        expr: meshrow_diverged == 1
+        labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} has had other rows than its peers. See its status, and check its disk and memory."
+          summary: "{{ $labels.instance }} refuses a table whose rows differ from its peers'. See its status, and choose a side."
       - alert: MeshrowWarning
         expr: count by (job) (meshrow_warnings > meshrow_old_disk_warnings) > 0
         for: 5m

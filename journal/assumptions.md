@@ -25,7 +25,7 @@ generated columns refuses the least integer in its numeric columns: one value re
 ### Open
 
 - **Values of tens of megabytes pass the memory target**; see below.
-- **Mending follows the majority.** In a large fleet, [copies of one flipped bit](bugs/snapshot_copy_overrules_right_row.md) can still outvote a right row.
+- **The larger side serves.** [Copies of one flipped bit](limits-of-the-design.md#which-side-of-old-damage-is-right) can outnumber a right row, whose nodes then refuse its table until an operator chooses.
 - **An unreadable sector ends the process** (read), since pages are mapped. It says which file.
 - **A query's sort has no limit but its time,** so it can fill the data directory's disk until it fails.
 

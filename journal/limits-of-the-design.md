@@ -6,8 +6,8 @@ In one of them, a promise demands the very act that is wrong in the other. Where
 | Limit | Verdict | What is said afterwards | What is kept | Checked |
 |---|---|---|---|---|
 | [A subscriber reads slowly](#a-subscriber-reads-slowly) | **Fixed** on the node's machine, once changes have waited. Unread heartbeats are **not proved**. The rest is | `behind` and `sent` | Nothing is displaced | Processes |
-| [A tie in the audit](#a-tie-in-the-audit) | **Fixed** while the damaged node's log has the write. Proved once no node has it. **Not built** in between | Status names the row | `mended.sql` | Processes |
-| [Bad memory changes a row](#bad-memory) | Proved, but for one case | Status names `mended.sql` | `mended.sql` | Processes |
+| [Which side of old damage is right](#which-side-of-old-damage-is-right) | Proved | The smaller side fails health, and status shows both rows | Both rows, until an operator chooses. Then `displaced-*.sql` | Processes |
+| [Bad memory changes a row](#bad-memory) | Proved | The same, once the audit has found it | The same | Processes |
 | [An image boots with stale voters](#images-that-look-like-a-power-cut) | A trade-off. Its silence is [**fixed**](bugs/rolled_back_disk_says_nothing.md) if it lost transactions of its own, and otherwise [**open**](bugs/image_without_own_writes_stays_silent.md) | Status warns after about 3 s, and the log once it is certain | Its writes merge | Processes |
 | [Most voters boot from images](#images-that-look-like-a-power-cut) | A trade-off | Status warns after about 3 s, and counts stranded writes | Stranded writes | Processes |
 | [Those voters then lose their seats](bugs/restored_majority_is_cast_out_for_good.md) | **Fixed** if all have booted, and otherwise [**open**](bugs/images_lose_seats_if_one_kept_its_mark.md) | Status counts stranded writes | Stranded writes | Processes |
@@ -36,22 +36,19 @@ and bytes that were sent cannot be changed. The node goes on writing such lines 
 **The lines wait out of sight,** in a proxy, in the reader's library or on another machine. A reader that has applied them takes bytes from the node just as one that has only stored them.
 Only a reply from the reader would differ, and a stream of HTTP has none. In both cases the reader can tell by `sent`.
 
-## A tie in the audit
+## Which side of old damage is right
 
-[The log now breaks a tie](bugs/one_bad_row_fails_whole_fleet.md). Suppose that the row's last write has left the logs. In one history a client wrote `a`, and the second node's row became `b`.
-In the other a client wrote `b`, and the first node's row became `a`. The rows, versions and logs are the same in both. So any rule that picks a side destroys the right row in one of them,
-and failing both sides lets one bit stop a fleet.
+Let a row's last write have left every log and history, which takes a day at most. Split the nodes into any two sets, A and B. In one history a client wrote `a`, and the row became `b` on B.
+In the other a client wrote `b`, and the row became `a` on A. One flipped bit on a donor is enough for either, since every later joiner copies it.
 
-The author's history may still have a write that has left the logs. The audit does not ask it.
+Every file on every node is the same in both histories, and so is every message from then on. A rule that picks a side therefore destroys the right row in one of them, however large A and B are.
+A checksum of the row would not help, since [the damage can come before it](#bad-memory). So [the audit overwrites nothing](audit.md).
+
+That the larger side goes on serving is a trade-off. Were all to refuse, one bit on one machine would take a table from the whole fleet.
 
 ## Bad memory
 
 **The node serves the row.** In one history a write brings `b`. In the other it brings `a`, which becomes `b` before any checksum covers it. The node is in the same state, and a read may not wait for a peer.
-
-**Most peers have copied it.** In one history a write was damaged on its way into this node, so its log and row are wrong. In the other it was damaged on its way into a peer, from whose snapshot the rest took both.
-Every node's log agrees with its row. Convergence demands that the lone node yields in the first, so it yields in the second.
-
-This does not cover peers that each damaged a row alike while their logs stayed right. [Their logs clear the lone node](bugs/snapshot_copy_overrules_right_row.md).
 
 ## Images that look like a power cut
 

@@ -15,4 +15,4 @@ A pass that would check a copy tries a range six times, and a peer's silence at 
 
 **Cost.** A range with busy rows may be listed whole, which is about 4,096 keys and hashes. Up to 2 MiB of rows that changed during three looks are fetched from that one peer.
 
-**Tests.** `rows_that_change_faster_than_they_can_be_compared_are_mended` and `a_copy_is_checked_though_its_peer_misses_a_question_in_each_pass`, in the node's suite.
+**Test.** `rows_that_change_faster_than_they_can_be_compared_are_found_and_replaced`, in the node's suite. Copies are [no longer checked](../audit.md).

@@ -6,6 +6,6 @@
 
 **Cause.** The insert knew only of deletes up to a time before the log's start, and its versions were pruned.
 
-**Still open.** No fix was tried. The insert may have lost to a delete and another insert that have left the log. The log would look the same then, so trusting it could replace a right row with one that had lost.
+**Fix.** The log could not be trusted here: the insert may have lost to a delete and another insert that have left it. So [the audit now overwrites nothing](../audit.md), and reads no log.
 
-**Test.** `known_issue_that_an_insert_near_the_logs_start_counts_for_nothing_once_it_is_pruned` shows the cause, without processes.
+**Test.** `most_nodes_with_one_wrong_row_overwrite_nothing_and_the_right_node_can_be_chosen`.

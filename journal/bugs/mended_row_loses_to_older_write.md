@@ -12,4 +12,4 @@
 
 **Cost.** Peers of 0.4.0 show no versions, so beside only those such a row is not mended until the fleet has pruned.
 
-**Test.** `a_mended_row_still_wins_over_an_older_write`, in the node's suite.
+**Test.** `a_chosen_row_still_wins_over_an_older_write`, in the node's suite. Only [an operator's choice](../audit.md) now replaces rows.

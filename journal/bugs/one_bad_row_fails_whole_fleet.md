@@ -6,7 +6,7 @@
 
 **Cause.** A node failed health unless it could prove itself right, and an unchecked copy counted for nothing. So any tie failed both sides, and one damaged joiner could fail all the others.
 
-**Fix.** A node fails only on proof against it:
+**First fix.** A node fails only on proof against it:
 
 - More nodes have some other row than can have its own. Peers that cannot be compared count for it. A copy beside a checked node breaks no tie, since it may have that node's fault.
 - Or it lacks a row whose insert is still remembered, with no later delete. Nodes that lack such a row also overrule nobody.
@@ -26,8 +26,6 @@ is wrong in a log too. For the same reason, a peer's log never fails the larger 
 
 **Cost.** While a tie lasts, the node reads its whole log every 10 s or more, for at most a twentieth of the time. It [does not rest](ties_are_mended_one_range_in_ten_seconds.md) after a reading that mended rows.
 
-**What remains.** If the row's last write has left every log, [no rule can choose](../limits-of-the-design.md#a-tie-in-the-audit).
+**Replaced.** If the row's last write had left every log, both sides of a tie stayed healthy and served their own row. [The audit now only detects](../audit.md): the smaller side refuses the table, and both do in a tie. A donor that has lost a row still fails alone.
 
-**Tests.** In `crates/meshrow/tests/node/audit.rs`: `a_donor_that_loses_a_row_fails_health_and_its_copies_do_not` and the three after it. `two_nodes_that_differ_warn_until_the_rows_agree_again` replaces a test
-that required both nodes of a pair to fail. `no_fleet_is_in_doubt_as_a_whole` tries every split of up to five nodes.
-For ties: `in_a_tie_each_node_mends_the_rows_that_its_log_shows_to_be_wrong` and the two after it, `its_peers_log_tells_a_node_of_two_that_a_row_older_than_its_own_log_is_wrong`, and the unit tests of `audit/logged.rs`.
+**Tests.** `one_damaged_node_refuses_the_table_and_the_others_serve_it` and `both_halves_refuse_the_table`.

@@ -10,4 +10,4 @@
 
 **Considered.** Trusting the insert whenever both sides have a row. An older insert that knew of a delete beats it, so the sound node could have taken a wrong row.
 
-**Tests.** `a_tie_over_a_new_row_is_broken_while_pruning_waits_for_a_replaced_disk`, and `such_an_insert_counts_only_if_the_versions_say_that_it_won`.
+**Replaced.** [The audit now only detects](../audit.md), and reads no log.

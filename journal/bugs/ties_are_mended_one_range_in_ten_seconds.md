@@ -10,4 +10,4 @@
 
 **Cost.** It reads the log once for each damaged range, on the audit's thread. A tie that its log cannot break still brings the rest, and so delays the others.
 
-**Test.** `ties_in_many_ranges_are_broken_without_a_rest_between_them`.
+**Replaced.** [The audit now only detects](../audit.md), and reads no log.

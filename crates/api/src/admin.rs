@@ -103,7 +103,7 @@ pub struct Status {
     pub snapshot: Option<Snapshot>,
     /// What needs an operator, though the node may go on answering.
     pub warnings: Vec<String>,
-    /// Whether one of those says that its rows differ from its peers', or did until they were mended.
+    /// Whether one of those says that it refuses a table, whose rows differ from its peers'.
     pub diverged: bool,
     /// Whether one says that the fleet has forked.
     pub has_forked: bool,
@@ -241,7 +241,7 @@ pub struct Counters {
     pub snapshot_bytes_out: u64,
     /// Other nodes' chunks that took a detour through this one.
     pub snapshot_bytes_forwarded: u64,
-    /// Rows that had silently diverged, and were set right from peers.
+    /// Rows that an operator's choice of a side has replaced.
     pub rows_mended: u64,
 }
 
@@ -312,6 +312,26 @@ pub struct VerifiedNode {
     pub error: Option<String>,
     /// Tables that differ from the most common contents, and `(schema)` if that does.
     pub differs: Vec<String>,
+}
+
+/// The reply to `POST /v1/members/{name or id}/choose/{table}`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Chosen {
+    /// Every member has the chosen rows, and serves the table.
+    pub complete: bool,
+    /// The members that replaced rows, or failed.
+    pub nodes: Vec<ChosenNode>,
+}
+
+/// One member's part in a [`Chosen`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ChosenNode {
+    pub name: String,
+    /// How many rows it replaced.
+    pub rows: u64,
+    /// The file on its machine that has what those held, as SQL.
+    pub kept_in: Option<String>,
+    pub error: Option<String>,
 }
 
 /// The reply to `GET /v1/stranded`.

@@ -1,7 +1,7 @@
 //! An operator's requests: health, members, backups and stranded writes.
 
 use meshrow_api::{
-    Compacted, Digest, Evicted, Health, IssuedTicket, Members, Retired, Status, Stranded,
+    Chosen, Compacted, Digest, Evicted, Health, IssuedTicket, Members, Retired, Status, Stranded,
     StrandedOutcome, Verify,
 };
 
@@ -27,6 +27,11 @@ impl Client {
     /// Scans and compares every member's contents.
     pub async fn verify(&self) -> Result<Verify, Error> {
         self.get("verify", SLOW).await
+    }
+
+    /// Has every member take this one's rows of a table, where its own differ, and serve it again.
+    pub async fn choose(&self, member: &str, table: &str) -> Result<Chosen, Error> {
+        self.call(self.http.post(self.url(&["members", member, "choose", table], &[])), SLOW).await
     }
 
     /// Makes a backup of the node, and starts to download it.

@@ -20,7 +20,6 @@ use crate::client::fence::{self, Fence};
 use crate::client::replies::Key;
 use crate::client::shown::Reading;
 use crate::client::{aside, blind, migration};
-use crate::integrity::audit::undo;
 use crate::large::Link;
 use crate::large::early::EarlyChange;
 use crate::stranded::Stranded;
@@ -260,7 +259,7 @@ impl Disk {
                 .or(stats.unstaged.clone())
                 .or_else(|| self.shared.committed.lock().unappliable())
                 .or(stats.index_error.clone()),
-            mended: undo::warning(&undo::path(&self.shared.db_path)),
+            refused: self.shared.refusals.lock().warnings(),
             ..stats
         }
     }

@@ -54,6 +54,7 @@ pub use directory::Directory;
 pub use directory::backup::check_backup;
 pub use error::Error;
 pub use handle::Disk;
+pub use integrity::audit::{Order, Outcome};
 pub use run::Run;
 pub use snapshot::CatchUp;
 
@@ -99,6 +100,8 @@ pub enum Notice {
     /// The disk is too full to start. This is the fleet's only member, and these readers see all of
     /// its rows.
     AsFound(Readers),
+    /// The node has begun to [refuse](meshrow_store::refused) a table. Live queries must end.
+    Refusing,
     /// For the engine of the latest `Opened`.
     Event(Event),
 }
@@ -174,7 +177,7 @@ pub struct Stats {
     pub stranded: u64,
     /// Why more writes may be stranded than are listed.
     pub unsalvaged: Option<String>,
-    /// Rows that the audit repaired, because they differed from two peers' copies.
+    /// Rows that an operator's choice of a side has replaced.
     pub rows_mended: u64,
     /// How often the file was compacted, or given indexes that were built beside it.
     pub rearranged: u64,
@@ -184,14 +187,10 @@ pub struct Stats {
     pub begun_early: u64,
     /// Peers' previews that have got a fork.
     pub previews: u64,
-    /// A row that differs from a peer's, when no third node can say which is right.
-    pub divergence: Option<String>,
-    /// Whether it may well be this node that has such a row wrong.
-    pub is_in_doubt: bool,
+    /// A warning for each table that it refuses, because its rows differ from its peers'.
+    pub refused: Vec<String>,
     /// See [`meshrow_store::Database::missing_rows`].
     pub missing_rows: u64,
-    /// Where mended rows' earlier contents wait for an operator.
-    pub mended: Option<String>,
 }
 
 /// A fresh id. Never zero, which means none.

@@ -227,8 +227,8 @@ fn go_on_as(writer: &mut Writer, member: MemberId) -> Result<(), Error> {
     Ok(())
 }
 
-/// A node that answers lets other programs read a file that it had hidden.
-fn show_file(writer: &mut Writer) -> Result<(), Error> {
+/// A node that answers lets other programs read a file that it had hidden, unless it refuses a table.
+pub(crate) fn show_file(writer: &mut Writer) -> Result<(), Error> {
     let is_leaving = writer.replica.fleet_state.is_leaving(writer.member);
     Ok(writer.replica.db.set_hidden(is_leaving)?)
 }

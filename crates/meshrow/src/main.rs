@@ -4,6 +4,7 @@ mod backup;
 mod bench;
 mod cell;
 mod changes;
+mod choose;
 mod compact;
 mod completions;
 mod destination;
@@ -67,6 +68,8 @@ enum Command {
     Status(status::Args),
     /// Scan every node's contents and name any that differ
     Verify(verify::Args),
+    /// Settle a table whose rows differ between nodes, by choosing one node's
+    Choose(choose::Args),
     /// List the members, or remove one from the fleet
     Member(member::Args),
     /// List, replay or discard writes that the fleet can no longer merge
@@ -101,6 +104,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Schema(args) => schema::run(args),
         Command::Status(args) => status::run(args),
         Command::Verify(args) => verify::run(args),
+        Command::Choose(args) => choose::run(args),
         Command::Member(args) => member::run(args),
         Command::Stranded(args) => stranded::run(args),
         Command::Backup(args) => backup::run(args),

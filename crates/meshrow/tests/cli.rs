@@ -6,7 +6,7 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 
 use convergence::{CONVERGE_SECONDS, converges};
-use meshrow_fleet::{Cut, Fleet, Options, Verb};
+use meshrow_fleet::{Fleet, Options, Verb};
 use serde_json::{Value, json};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_meshrow");
@@ -287,9 +287,6 @@ fn verify_names_a_node_that_differs_or_is_silent_until_it_is_retired() {
     let file = rusqlite::Connection::open(path).unwrap();
     file.execute("INSERT INTO notes VALUES ('behind its back', NULL, NULL)", []).unwrap();
     drop(file);
-    // With two peers to go by, the audit would mend the row within seconds.
-    let (from, to) = (vec!["n1".into()], vec!["n2".into()]);
-    shell.fleet.cut(Cut { from, to, one_way: false }).unwrap();
     shell.fleet.start("n1").unwrap();
     let report = shell.run(&["verify"]).fails_with("of 3 nodes");
     assert!(report.contains("n1    differs in notes") && !report.contains("n0"), "{report}");

@@ -71,6 +71,7 @@ pub use rows::cells::{bound, owned};
 pub use rows::direct::{rows_through_sql, set_direct_apply};
 pub use rows::key::{key_bytes, key_bytes_under};
 pub use sql::before::{OldRow, OldRows};
+pub use sql::caller::refused;
 pub use sql::caller::{Caller, Grants, Role, Tables};
 pub use sql::describe::{Describer, Description};
 pub use sql::keyed::ChangedKeys;

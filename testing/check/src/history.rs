@@ -331,6 +331,7 @@ pub struct Status {
     pub origin: Option<String>,
     pub prune_point: u64,
     pub stranded: u64,
+    pub diverged: bool,
     /// How many voters it listed when it was last asked, or 0.
     pub voters: usize,
     /// How many of those are not among the recorded nodes.
@@ -342,7 +343,6 @@ pub struct Status {
 #[serde(default)]
 pub struct Counters {
     pub snapshots_installed: u64,
-    pub rows_mended: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -123,6 +123,8 @@ pub struct Transfer {
     me: MemberId,
     state: State,
     load: u8,
+    /// Its rows may be wrong, so it gives no image of itself.
+    is_suspect: bool,
     /// This node's image of itself.
     own: Option<Source>,
     /// Another node's image.
@@ -158,6 +160,7 @@ impl Transfer {
             me,
             state: State::Waiting,
             load: 0,
+            is_suspect: false,
             own: None,
             fetched: None,
             earlier: None,
@@ -180,6 +183,12 @@ impl Transfer {
     pub fn set_state(&mut self, state: State) {
         self.state = state;
         self.offer_install();
+    }
+
+    /// Call it with `true` while the node refuses a table. Those who are fetching its image go elsewhere.
+    pub fn set_suspect(&mut self, is_suspect: bool) {
+        self.is_suspect = is_suspect;
+        self.own.take_if(|_| is_suspect).into_iter().for_each(|own| own.give_up(&mut self.out));
     }
 
     /// What a replaced node has shown may vanish, so it must have stopped answering first.
@@ -299,7 +308,9 @@ impl Transfer {
         match (&self.fetch, &self.fetched) {
             (Some(fetch), _) => fetch.presence(),
             (None, Some(_)) => Presence::Fetching,
-            (None, None) if self.state == State::Ready => Presence::Ready(self.load),
+            (None, None) if self.state == State::Ready && !self.is_suspect => {
+                Presence::Ready(self.load)
+            }
             (None, None) => Presence::Nothing,
         }
     }
@@ -363,7 +374,7 @@ impl Transfer {
         // Whoever offers transactions in its summaries gives an image too, or peers could need what
         // its log has lost: a starting member, a copied disk, or a node that retired itself.
         let expelled = self.state == State::Expelled && !held.is_retired(self.me);
-        if expelled || held.is_empty() || held.is_closed_out() {
+        if expelled || self.is_suspect || held.is_empty() || held.is_closed_out() {
             return Message::No;
         }
         let unfit = |own: &mut Source| !own.suits(now, from, &ask) && own.feeds_none_but(from);

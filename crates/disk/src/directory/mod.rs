@@ -20,6 +20,9 @@
 //! - `undecided`: For each of this node's migrations whose outcome it has yet to learn, the number
 //!   of the schema that it changes, in postcard, then a CRC-32. A file that fails that check stands
 //!   for one on any schema.
+//! - `refused`: The id of each table that the audit has made the node refuse, with the reason and
+//!   the key of a row that differs, in postcard, then a CRC-32. A file that fails that check stands
+//!   for every table.
 //! - `restoring`: JSON: the stage that an unfinished restore has reached.
 //! - `replies.db`: SQLite. Table `replies` has the latest idempotency keys in order, each with its
 //!   reply, shortened if that is over 512 bytes, and an XXH3-64 of both that is seeded with the

@@ -28,6 +28,7 @@ pub fn finish(
             return Ok(Err(error.into()));
         }
         writer.replica.adopt(direct_install, donor, &recent)?;
+        writer.shared.refusals.lock().clear();
         install::announce(writer).map(Ok)
     })?
 }

@@ -267,7 +267,6 @@ impl Handover for Files<'_, '_> {
         {
             replies::save(db, &note)?;
         }
-        crate::integrity::audit::copy::mark(db)?;
         db.commit()?;
         replica.prepare(db, fleet_state)?;
         ready.write_ahead()
@@ -336,6 +335,7 @@ fn replace(writer: &mut Writer, ready: Ready, recent: &[Txn]) -> Result<Result<(
     {
         return by_damage(failure);
     }
+    writer.shared.refusals.lock().clear();
     writer.shared.stats.lock().snapshots_installed += 1;
     Ok(Ok(()))
 }

@@ -154,7 +154,9 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     fn step(&mut self, inputs: &Receiver<Input>) -> bool {
         let wait = self.transfer.deadline().map(|due| due.saturating_sub(self.now()));
         self.load.sample().into_iter().for_each(|share| self.transfer.set_load(share));
-        match inputs.recv_timeout(wait.map_or(SAMPLE_EVERY, Duration::from_micros)) {
+        let input = inputs.recv_timeout(wait.map_or(SAMPLE_EVERY, Duration::from_micros));
+        self.transfer.set_suspect(!self.context.run.shared.refusals.lock().is_empty());
+        match input {
             Ok(Input::Stop) | Err(RecvTimeoutError::Disconnected) => return false,
             Ok(input) => self.on_input(input),
             Err(RecvTimeoutError::Timeout) => self.transfer.tick(self.now()),

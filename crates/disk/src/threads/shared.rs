@@ -21,6 +21,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::client::fence::Undecided;
 use crate::client::shown::Shown;
 use crate::directory::scratch_in;
+use crate::integrity::audit::refusals::Refusals;
 use crate::large::early::EarlyChange;
 use crate::large::preview::Merged;
 use crate::writer::queue::{Queue, Status, Terms, Work, Write};
@@ -49,6 +50,7 @@ pub struct Shared {
     /// It is ahead of `committed` during a commit.
     pub shown: Shown,
     pub stats: Mutex<Stats>,
+    pub refusals: Mutex<Refusals>,
     /// When the writer began its present work; `None` while it waits for some.
     pub busy_since: Mutex<Option<Instant>>,
     pub timeline: Mutex<Timeline>,
@@ -92,6 +94,7 @@ impl Shared {
         options.limits.before_bytes = options.history.before_bytes();
         Self {
             history: History::open(db_path.with_file_name(HISTORY), options.history),
+            refusals: Mutex::new(Refusals::load(&db_path)),
             log: Mutex::default(),
             advanced: Notify::new(),
             db_path,
@@ -174,6 +177,10 @@ impl Shared {
         self.is_ready.store(false, Relaxed);
         self.is_catching_up.store(false, Relaxed);
         (host.notify)(notice);
+    }
+
+    pub fn notify(&self, notice: Notice) {
+        (self.host.lock().notify)(notice);
     }
 
     /// Passes an event to the engine with `origin`, if it still runs.

@@ -15,7 +15,6 @@ use crate::client::replies;
 use crate::client::replies::used::UsedKeys;
 use crate::directory::fleet_state_tail::FleetStateTail;
 use crate::directory::saved_fleet_state::SavedFleetState;
-use crate::integrity::audit;
 use crate::large::Ready;
 use crate::large::peer::Prepared;
 
@@ -76,7 +75,6 @@ impl Bookmarks {
         replies::create_table(db)?;
         db.begin()?;
         replies::forget_all(db.connection())?;
-        audit::copy::mark(db)?;
         Self::write(db, log, fleet_state)?;
         db.commit()?;
         Ok(db.make_durable()?)

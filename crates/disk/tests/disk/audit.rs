@@ -49,5 +49,5 @@ fn a_node_that_does_not_know_yet_that_it_is_behind_is_not_shown_the_rows_that_it
     });
     assert!(answers[1] > 100 * 8, "the rows were not listed: {answers:?}");
     assert!(answers.iter().sum::<usize>() < MISSED / 100, "{answers:?} bytes");
-    assert_eq!((behind.rows(), behind.disk.stats().divergence), (0, None));
+    assert_eq!((behind.rows(), behind.disk.stats().refused.len()), (0, 0));
 }

@@ -1,7 +1,6 @@
-//! Snapshots, stranded writes and mending, on real processes.
+//! Snapshots and stranded writes, on real processes.
 
 use std::path::PathBuf;
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -381,121 +380,6 @@ fn a_retired_node_revives_nothing_and_keeps_its_writes_until_they_are_replayed()
         json!([[2, "'it''s mine'"], [4, "X'04'"]])
     );
     assert_eq!(node.status()["stranded"], 0);
-}
-
-#[test]
-fn a_direct_write_to_the_file_is_mended_while_other_rows_keep_changing() {
-    let fleet = TestFleet::up(3, 1);
-    let peer = fleet.n(0);
-    let key = "PRIMARY KEY (name COLLATE NOCASE, n DESC)";
-    peer.migrate(&format!("CREATE TABLE tags (name TEXT, n INTEGER, v, {key})")).ok();
-    peer.write(&format!("{} INSERT INTO items SELECT i, 0 FROM n", numbers(6000))).ok();
-    peer.write("INSERT INTO tags VALUES ('a', 1, 1), ('B', 1, 2), ('b', 2, 3)").ok();
-    fleet.converge();
-    fleet.tamper(
-        "n1",
-        "UPDATE items SET value = 'wrong' WHERE id = 5000; DELETE FROM items WHERE id = 300;
-         INSERT INTO items VALUES (9000, 'extra'); UPDATE tags SET name = 'A' WHERE name = 'a'",
-    );
-    let mut bumps = 0;
-    eventually("the rows are mended", || {
-        peer.write("UPDATE items SET value = value + 1 WHERE id <= 200").ok();
-        bumps += 1;
-        counter(&fleet.n(1), "rows_mended") >= 4
-    });
-    fleet.converge();
-    assert_eq!(
-        fleet.all().iter().map(|n| counter(n, "rows_mended")).collect::<Vec<_>>(),
-        [0, 4, 0]
-    );
-    let sums = fleet.n(1).rows("SELECT count(*), sum(value) FROM items");
-    assert_eq!(sums, json!([[6000, 200 * bumps]]));
-}
-
-#[test]
-fn a_good_row_that_two_bad_copies_overrule_can_be_put_back() {
-    let fleet = TestFleet::up(3, 1);
-    let node = fleet.n(0);
-    // No log has these rows, as if they were old.
-    let insert = "INSERT INTO items VALUES (1, 'it''s' || char(10) || 'right'), (2, 0.1)";
-    let fault =
-        "UPDATE items SET value = 'wrong' WHERE id = 1; UPDATE items SET id = 3 WHERE id = 2";
-    fleet.converge();
-    fleet.partition("n0").unwrap();
-    fleet.tamper("n0", insert);
-    let right = node.rows("SELECT * FROM items");
-    for name in ["n1", "n2"] {
-        fleet.tamper(name, &format!("{insert}; {fault}"));
-    }
-    fleet.heal().unwrap();
-    eventually("the rows are overwritten", || counter(&node, "rows_mended") == 3);
-    assert!(node.status()["warnings"].to_string().contains("mended.sql"));
-
-    let undo = db_path(&fleet, "n0").with_file_name("mended.sql");
-    let mut exec = Command::new(env!("CARGO_BIN_EXE_meshrow"));
-    exec.args(["exec", "--url", &fleet.node("n0").unwrap().http, "--file"]).arg(&undo);
-    assert!(exec.output().unwrap().status.success());
-    fleet.converge();
-    assert_eq!(fleet.n(2).rows("SELECT * FROM items"), right);
-    std::fs::remove_file(undo).unwrap();
-    assert!(!node.status()["warnings"].to_string().contains("mended.sql"));
-}
-
-#[test]
-fn a_wrong_row_and_its_copy_by_snapshot_do_not_overrule_the_right_one() {
-    let fleet = TestFleet::up(3, 1).without_images();
-    let (right, copy) = (fleet.n(1), fleet.n(2));
-    right.write("INSERT INTO items VALUES (2, 0)").ok();
-    right.write("DELETE FROM items WHERE id = 2").ok();
-    fleet.all().iter().for_each(await_seal);
-    fleet.stop("n2").unwrap();
-    std::fs::remove_dir_all(fleet.node("n2").unwrap().dir).unwrap();
-    // No log has the row, as if it were old.
-    fleet.tamper("n1", "INSERT INTO items VALUES (1, 'right')");
-    fleet.tamper("n0", "INSERT INTO items VALUES (1, 'wrong')");
-    fleet.stop("n1").unwrap();
-    fleet.run(Verb::Start { names: "n2".into(), wait: Duration::ZERO }).unwrap();
-    eventually("it has n0's snapshot", || {
-        let status = copy.get("/v1/status");
-        status.status == 200 && status.json()["counters"]["snapshots_installed"] == 1
-    });
-    fleet.start("n1").unwrap();
-    copy.await_health();
-    assert_eq!(copy.rows("SELECT value FROM items"), json!([["wrong"]]));
-    // So that its next warning comes of asking both.
-    fleet.stop("n1").unwrap();
-    fleet.start("n1").unwrap();
-    eventually("it has judged the row", || {
-        let warnings = right.status()["warnings"].to_string();
-        warnings.contains("rows of items differ") || warnings.contains("mended.sql")
-    });
-    assert_eq!(right.rows("SELECT value FROM items"), json!([["right"]]));
-}
-
-#[test]
-fn a_copy_by_snapshot_helps_to_mend_rows_once_its_peers_have_agreed_with_it() {
-    let fleet = TestFleet::up(3, 1).without_images();
-    fleet.n(0).write("INSERT INTO items VALUES (1, 'right'), (2, 0)").ok();
-    fleet.n(0).write("DELETE FROM items WHERE id = 2").ok();
-    fleet.all().iter().for_each(await_seal);
-    fleet.wipe("n2").unwrap();
-    let file = Connection::open(db_path(&fleet, "n2")).unwrap();
-    let sql = "SELECT length(value) FROM _meshrow_meta WHERE key = 'unchecked'";
-    eventually("it is checked", || file.query_row(sql, [], |row| row.get(0)) == Ok(0));
-    fleet.tamper("n1", "UPDATE items SET value = 'wrong'");
-    eventually("the row is mended", || counter(&fleet.n(1), "rows_mended") == 1);
-}
-
-#[test]
-fn two_nodes_that_differ_say_so_and_change_nothing() {
-    let fleet = TestFleet::up(2, 1);
-    fleet.n(0).write("INSERT INTO items VALUES (1, 'right')").ok();
-    fleet.converge();
-    fleet.tamper("n1", "UPDATE items SET value = 'wrong'");
-    eventually("it is reported", || {
-        fleet.n(0).status()["warnings"].to_string().contains("rows of items differ")
-    });
-    assert_eq!(fleet.n(0).rows("SELECT value FROM items"), json!([["right"]]));
 }
 
 #[test]

@@ -239,7 +239,7 @@ impl Sweep {
     fn standing(&self, name: &str) -> (Value, Value, bool) {
         let node = self.fleet.node(name).unwrap();
         let status = Http::new(&node.http).status();
-        let has_repaired = ["set-aside", "mended.sql"].iter().any(|it| node.dir.join(it).exists());
+        let has_repaired = node.dir.join("set-aside").exists() || status["diverged"] == true;
         (status["member"].clone(), status["stranded"].clone(), has_repaired)
     }
 }

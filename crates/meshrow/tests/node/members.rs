@@ -51,7 +51,6 @@ fn concurrent_migrations_all_apply_unless_they_contradict() {
 
 #[test]
 fn verify_names_a_node_that_differs_and_one_that_is_silent() {
-    // Two nodes cannot tell which of them is right, so neither mends the row meanwhile.
     let fleet = TestFleet::up(3, 1);
     fleet.converge();
     fleet.kill("n2").unwrap();

@@ -226,6 +226,7 @@ impl Host {
                 self.running = None;
                 self.node.change_gate(|gate| gate.failed(cause));
             }
+            Input::Disk(Notice::Refusing) => self.node.end_live_queries(),
             Input::Disk(Notice::AsFound(readers)) => {
                 self.node.use_readers(readers);
                 if !self.node.config().wait_for_voters {

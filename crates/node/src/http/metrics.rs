@@ -59,7 +59,7 @@ fn gauges(status: &Status) -> [Metric; 20] {
         ("warnings", "Conditions that need an operator", status.warnings.len() as f64),
         (
             "diverged",
-            "1 if its rows differ from its peers', or were mended",
+            "1 if it refuses a table whose rows differ from its peers'",
             status.diverged.into(),
         ),
         ("peers_up", "Other nodes that answer", up as f64),
@@ -93,7 +93,7 @@ fn counters(status: &Status) -> [Metric; 16] {
             totals.rows_through_sql as f64,
         ),
         ("rows_applied", "Row changes applied, local and peers'", totals.rows_applied as f64),
-        ("rows_mended", "Diverged rows set right from peers", totals.rows_mended as f64),
+        ("rows_mended", "Rows that `meshrow choose` has replaced", totals.rows_mended as f64),
         (
             "lost_inserts",
             "Inserts that lost to a delete unknown to them",

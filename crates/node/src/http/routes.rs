@@ -43,6 +43,7 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/history/purge", post(history::purge))
         .route("/v1/backup", get(backup))
         .route("/v1/compact", post(compact))
+        .route("/v1/members/{who}/choose/{table}", post(choose))
         .route("/v1/digest", get(digest))
         .route("/v1/members", get(members))
         .route("/v1/leave", post(leave))
@@ -263,6 +264,16 @@ async fn digest(State(app): State<App>, Extension(caller): Who) -> Reply {
 
 async fn verify(State(app): State<App>, uri: Uri) -> Reply {
     Ok(json(&app.node.verify(Params::of(&uri, &["timeout"])?.timeout()?).await?))
+}
+
+async fn choose(
+    State(app): State<App>,
+    Extension(caller): Who,
+    Path((who, table)): Path<(String, String)>,
+) -> Reply {
+    caller.check_write(&table)?;
+    record::asked(&caller, "choice of a side", Some(&format!("{who}/{table}")));
+    Ok(json(&app.node.choose(&who, &table).await?))
 }
 
 async fn members(State(app): State<App>) -> Reply {

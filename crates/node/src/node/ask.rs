@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshrow_api::Digest;
 use meshrow_core::ids::{Address, MemberId};
+use meshrow_disk::{Order, Outcome};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -33,6 +34,8 @@ enum Message {
     History { id: u64, answer: Result<Bytes, String> },
     AskName { id: u64 },
     Name { id: u64, name: String },
+    Order { id: u64, member: MemberId, order: Order },
+    Obeyed { id: u64, outcome: Result<Outcome, String> },
 }
 
 #[derive(Default)]
@@ -61,6 +64,18 @@ impl Node {
         match self.ask(at, |id| Message::AskDigest { id, member }).await {
             Some(Message::Digest { digest, .. }) => digest,
             _ => Err(format!("it does not answer at {at}")),
+        }
+    }
+
+    pub(super) async fn order(
+        &self,
+        member: MemberId,
+        at: Address,
+        order: Order,
+    ) -> Result<Outcome, String> {
+        match self.ask(at, |id| Message::Order { id, member, order }).await {
+            Some(Message::Obeyed { outcome, .. }) => outcome,
+            _ => Err(format!("it does not answer at {at}, or runs 0.5.0")),
         }
     }
 
@@ -123,6 +138,12 @@ impl Node {
             Message::AskHistory { id, member, .. } if is_other(member) => {
                 Message::History { id, answer: Err(NOT_THAT_MEMBER.into()) }
             }
+            Message::Order { id, member, .. } if is_other(member) => {
+                Message::Obeyed { id, outcome: Err(NOT_THAT_MEMBER.into()) }
+            }
+            Message::Order { id, order, .. } => {
+                Message::Obeyed { id, outcome: self.obey(order).await }
+            }
             Message::AskDigest { id, .. } => {
                 Message::Digest { id, digest: self.own_digest().await }
             }
@@ -141,6 +162,7 @@ impl Node {
             Ok(
                 question @ (Message::AskDigest { id, .. }
                 | Message::AskHistory { id, .. }
+                | Message::Order { id, .. }
                 | Message::AskName { id }),
             ) => {
                 self.0.engine.carry(from, encode(&Message::Working { id }));
@@ -153,6 +175,7 @@ impl Node {
                 reply @ (Message::Working { id }
                 | Message::Digest { id, .. }
                 | Message::Name { id, .. }
+                | Message::Obeyed { id, .. }
                 | Message::History { id, .. }),
             ) => {
                 if let Some(asker) = questions.asked.lock().get(&id) {

@@ -18,7 +18,9 @@ impl Node {
     /// backups cannot fill the disk.
     pub async fn backup(&self) -> Result<(File, OwnedMutexGuard<()>), ApiError> {
         self.admit(Gate::admits_reads)?;
-        self.copy_file("no backup was made", Run::backup).await
+        self.check_served(|_| true).await?;
+        let backup = self.copy_file("no backup was made", Run::backup).await?;
+        self.check_served(|_| true).await.map(|()| backup)
     }
 
     /// Gives back the space of deleted rows.

@@ -2,9 +2,18 @@
 
 use meshrow_api::{ApiError, Statement};
 use meshrow_live::{Checked, Listener, Start};
+use meshrow_store::refused;
 
 use super::{Node, ReadOptions};
 use crate::Caller;
+
+const REFUSALS_CHANGED: &str = "this node refuses a table whose rows differ from its peers'";
+
+/// A refusal ends every subscription, but not one that was checked before it and began just after.
+fn still_served(refusals: u64, listener: Result<Listener, ApiError>) -> Result<Listener, ApiError> {
+    let changed = || Err(ApiError::new(meshrow_api::Code::NotReady, REFUSALS_CHANGED));
+    if refused::changes() == refusals { listener } else { changed() }
+}
 
 impl Node {
     /// Listens to a query's result and its changes.
@@ -15,11 +24,11 @@ impl Node {
         options: &ReadOptions,
     ) -> Result<Listener, ApiError> {
         self.await_start(&options.caller, &options.after, options.timeout).await?;
-        let caller = options.caller.clone();
+        let (caller, refusals) = (options.caller.clone(), refused::changes());
         let checked = self
             .read_aside(None, move |readers, _, _| Checked::new(statement, readers, &caller))
             .await?;
-        self.listen_to(checked, start, &options.caller).await
+        still_served(refusals, self.listen_to(checked, start, &options.caller).await)
     }
 
     /// Listens to several queries in one stream, with boundaries in common.
@@ -30,11 +39,11 @@ impl Node {
         options: &ReadOptions,
     ) -> Result<Listener, ApiError> {
         self.await_start(&options.caller, &options.after, options.timeout).await?;
-        let caller = options.caller.clone();
+        let (caller, refusals) = (options.caller.clone(), refused::changes());
         let checked = self
             .read_aside(None, move |readers, _, _| Checked::several(statements, readers, &caller))
             .await?;
-        self.listen_to(checked, start, &options.caller).await
+        still_served(refusals, self.listen_to(checked, start, &options.caller).await)
     }
 
     /// A query may be incremental once an index is built, so until then its refusal is not final.
@@ -76,7 +85,14 @@ impl Node {
         table: &str,
         boundaries: bool,
     ) -> Result<Listener, ApiError> {
-        self.gated(self.0.live.for_caller(caller).updates(table, boundaries)).await
+        let listener =
+            self.gated(self.0.live.for_caller(caller).updates(table, boundaries)).await?;
+        self.check_served(|name| name.eq_ignore_ascii_case(table)).await.map(|()| listener)
+    }
+
+    /// Those that do not read a refused table can begin again at once.
+    pub(crate) fn end_live_queries(&self) {
+        self.0.live.end_all(REFUSALS_CHANGED);
     }
 
     /// Closing the gate ends every subscription, but not one that began just after.

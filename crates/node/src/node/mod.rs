@@ -5,6 +5,7 @@ mod ask;
 mod backup;
 mod cancel;
 mod changes;
+mod choice;
 mod decree;
 mod eviction;
 mod figures;

@@ -48,13 +48,12 @@ impl Node {
             stranded: disk.stranded,
             subscriptions: self.0.live.count() as u64,
             snapshot: disk.catch_up.map(snapshot_status),
-            diverged: disk.divergence.is_some() || disk.mended.is_some(),
+            diverged: !disk.refused.is_empty(),
             warnings: (self.estranged_warning().into_iter())
                 .chain(self.0.transport.narrow_paths())
                 .chain(self.stalled_vote())
                 .chain(self.0.reload_warning.lock().clone())
-                .chain(disk.divergence.map(of_rows))
-                .chain(disk.mended.map(of_rows))
+                .chain(disk.refused.into_iter().map(of_rows))
                 .chain(disk.snapshot_error)
                 .chain(stranded_warning(disk.stranded))
                 .chain(disk.unsalvaged)

@@ -11,10 +11,8 @@ use crate::host::Running;
 use crate::vitals::{self, STALL_TIME};
 
 /// It names no table or key, since health needs no token.
-const IN_DOUBT: &str = "some of its rows differ from its peers', and it cannot mend them. Status \
-                        names the rows. Start any members that are down. If that does not help, \
-                        check with `meshrow verify` that this node is the wrong one, and start it \
-                        again with an empty directory";
+const REFUSING: &str = "some of its rows differ from its peers', so it refuses their table. Status \
+                        names it. Choose a side with `meshrow choose`";
 
 impl Node {
     /// The node's state and its reason. It never waits long, even while the engine is stalled.
@@ -70,7 +68,7 @@ impl Node {
             return Some((State::Starting, reason.into()));
         }
         let disk = self.0.disk.stats();
-        let stuck = disk.stuck.or(disk.is_in_doubt.then(|| IN_DOUBT.into()));
+        let stuck = disk.stuck.or(disk.refused.first().map(|_| REFUSING.into()));
         let stuck = stuck.map(|cause| (State::Stalled, cause));
         stuck.or_else(|| self.stalled_vote().map(|cause| (State::ReadOnly, cause)))
     }

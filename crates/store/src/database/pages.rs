@@ -34,7 +34,10 @@ impl Database {
 
     /// While the file is hidden, every read by another program fails, on open connections too. It
     /// stays so through restarts, and a new file begins so. Call it between batches.
+    ///
+    /// Other programs cannot be kept from just one table, so it is hidden while any is [refused](crate::refused).
     pub fn set_hidden(&mut self, is_hidden: bool) -> Result<()> {
+        let is_hidden = is_hidden || crate::refused::is_any();
         if !is_hidden && self.live()?.checksums().is_hidden.load(Relaxed) {
             self.renew_schema_cookie()?;
         }

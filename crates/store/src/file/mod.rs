@@ -32,8 +32,7 @@
 //!
 //! `pruned` in `_meshrow_meta` is the time up to which versions may have been forgotten, in 8
 //! little-endian bytes. `schema/N` there is one of the last 256 schema changes, as in its decree. N
-//! is the version that it changed, modulo 256. `unchecked` there is 8 random bytes from a
-//! snapshot's install until the audit has checked its rows, and then empty.
+//! is the version that it changed, modulo 256. `unchecked` there is from 0.5.0 or earlier, and unused.
 //!
 //! A note is postcard: the key, the XXH3-128 of the statements' JSON, the transaction's id if it
 //! has one, its stamp, the results as JSON, and, except in notes of 0.1.0, whether it changed rows

@@ -5,8 +5,8 @@
 //! converged, so one that is stuck catching up, or has crashed by itself, fails this check.
 //! At the end, every live query must have come to the rows that a scan gives.
 //!
-//! Nodes mend rows that have silently diverged. The nemesis damages no file, so under it a mended row is a
-//! fault of replication that the mending would hide.
+//! A node refuses a table whose rows differ from its peers'. The nemesis damages no file, so under it that is a
+//! fault of replication, or a false alarm.
 
 use std::collections::BTreeMap;
 
@@ -43,10 +43,10 @@ pub fn check(model: &Model, finding: &mut Finding) {
         }
     }
     check_live_queries(model, finding);
-    let mended = model.timeline.statuses.iter().find(|status| status.counters.rows_mended > 0);
-    if let Some(status) = mended.filter(|_| model.sees_faults) {
+    let diverged = model.timeline.statuses.iter().find(|status| status.diverged);
+    if let Some(status) = diverged.filter(|_| model.sees_faults) {
         let (node, at) = (&model.names[status.node], seconds(status.at));
-        finding.violation(format_args!("{node} had mended rows that diverged, by {at}"));
+        finding.violation(format_args!("{node} refused a table whose rows differed, by {at}"));
     }
     finding.needs(model.settles.len(), "pauses");
     finding.note(seconds(slowest), "at the slowest");

@@ -7,8 +7,8 @@ mod waits;
 use meshrow_check::{
     check::Promise::{self, *},
     history::{
-        Counters, Echo, Edit, Event, Failure, FaultKind, Id, SECOND, Schema, Seen, Staleness,
-        Status, Swept, UNDONE_ROWS, Undone, Via, Wait,
+        Echo, Edit, Event, Failure, FaultKind, Id, SECOND, Schema, Seen, Staleness, Status, Swept,
+        UNDONE_ROWS, Undone, Via, Wait,
     },
 };
 use script::{Script, error, schema};
@@ -165,10 +165,9 @@ fn a_node_shut_in_with_its_region_must_not_confirm_a_copy_in_another() {
 }
 
 #[test]
-fn a_mended_row_counts_as_divergence() {
+fn a_refused_table_counts_as_divergence() {
     let mut script = Script::new();
-    let counters = Counters { rows_mended: 1, ..Counters::default() };
-    script.add(Event::Status(Status { counters, ..Status::default() }));
+    script.add(Event::Status(Status { diverged: true, ..Status::default() }));
     assert_eq!(script.end(&[]), [Converges]);
 }
 

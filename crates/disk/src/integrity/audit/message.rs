@@ -6,9 +6,7 @@ use meshrow_store::{Bound, Ranges, Readers};
 use rusqlite::Connection;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::copy;
 use super::shown::{Shown, show};
-use super::testimony::{Findings, Testimony};
 use crate::{Error, Run};
 
 /// About how many rows one comparison covers.
@@ -18,6 +16,8 @@ pub const BUCKETS: usize = 64;
 /// The most rows that one answer lists or shows, and about the most bytes of them.
 pub const MAX_ROWS: usize = 2 * RANGE_ROWS;
 pub const MAX_BYTES: usize = 2 << 20;
+/// The most rows that one question asks a peer's writer to look up.
+pub const MAX_KEYS: usize = 1024;
 
 pub type Key = Vec<Value>;
 
@@ -28,31 +28,51 @@ pub struct Subject {
     pub table: TableId,
 }
 
+impl Subject {
+    pub fn of(catalog: &Catalog, table: TableId) -> Self {
+        Self { schema: catalog.version, table }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    Question(u64, Subject, Question),
+    Question {
+        id: u64,
+        subject: Subject,
+        question: Question,
+        /// It ends the frame, and 0.5.0 neither sends nor reads it. That release overwrites its rows
+        /// on its peers' word, so it is told nothing.
+        #[serde(deserialize_with = "false_if_absent")]
+        only_detects: bool,
+    },
     Answer(u64, Option<Answer>),
-    /// Asks a peer to read its log for these rows, so that it has a testimony when it next shows them.
-    /// Earlier releases ignore it.
-    ReadLog(Subject, Vec<Key>),
+    /// Only 0.5.0 sends it.
+    ReadLog,
+    /// On these rows, the sender has found the receiver's side not to be the larger. The receiver
+    /// counts for itself. 0.5.0 drops it.
+    Warning(Subject, Vec<Key>),
+}
+
+fn false_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(rest).unwrap_or(false))
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// The sums of a range that begins here, and ends where the answerer likes.
-    Sums { after: Bound },
+    Sums {
+        after: Bound,
+    },
     /// The rows of a range whose buckets are in this bit set.
-    List { after: Bound, until: Bound, buckets: u64 },
+    List {
+        after: Bound,
+        until: Bound,
+        buckets: u64,
+    },
     Show {
         keys: Vec<Key>,
-        /// It ends the frame. Earlier releases neither send nor read it, and always show the rows.
-        #[serde(deserialize_with = "true_if_absent")]
         with_rows: bool,
     },
-}
-
-fn true_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(rest).unwrap_or(true))
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,48 +82,28 @@ pub enum Answer {
         sums: Vec<u64>,
     },
     List(Vec<(u64, Key)>),
-    /// The rest ends the frame. Earlier releases neither send nor read it.
-    Show(Vec<Shown>, #[serde(deserialize_with = "empty_if_absent")] Rest),
-}
-
-/// The fields of each [`Shown`] that it does not encode itself.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Rest {
-    versions: Vec<Option<Vec<u8>>>,
-    has_doubts: bool,
-    testimonies: Vec<Option<Testimony>>,
-}
-
-fn empty_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<Rest, D::Error> {
-    Ok(Rest::deserialize(rest).unwrap_or_default())
+    /// The rows, and then their encoded versions. 0.5.0 ends the frame with more, which is not read.
+    Show(Vec<Shown>, Vec<Option<Vec<u8>>>),
 }
 
 impl Answer {
-    fn showing(shown: Vec<Shown>, has_doubts: bool) -> Self {
+    fn showing(shown: Vec<Shown>) -> Self {
         let encode = |versions: &RowVersions| {
             let mut bytes = Vec::new();
             versions.encode(&mut bytes);
             bytes
         };
         let versions = shown.iter().map(|it| it.versions.as_ref().map(encode)).collect();
-        let testimonies = shown.iter().map(|it| it.testimony.clone()).collect();
-        Self::Show(shown, Rest { versions, has_doubts, testimonies })
+        Self::Show(shown, versions)
     }
 
-    pub fn into_shown(self) -> Option<Vec<Shown>> {
-        let Self::Show(mut shown, Rest { versions, has_doubts, testimonies }) = self else {
-            return None;
-        };
-        // An earlier release never reads its log, so nobody must wait for that.
-        let silent = std::iter::repeat(Some(Testimony::default()));
-        for (shown, testimony) in shown.iter_mut().zip(testimonies.into_iter().chain(silent)) {
-            shown.testimony = testimony;
-        }
+    /// Gives `None` unless it shows this many keys.
+    pub fn into_shown(self, count: usize) -> Option<Vec<Shown>> {
+        let Self::Show(mut shown, versions) = self else { return None };
         for (shown, bytes) in shown.iter_mut().zip(versions) {
             shown.versions = bytes.and_then(|it| RowVersions::decode(&it));
-            shown.has_doubts = has_doubts;
         }
-        Some(shown)
+        (shown.len() == count).then_some(shown)
     }
 }
 
@@ -161,6 +161,11 @@ pub fn list(
     })
 }
 
+/// Whether a [`list`] may have been cut short.
+pub fn is_full(rows: &[(u64, Key)]) -> bool {
+    rows.len() >= MAX_ROWS || size(rows.iter().flat_map(|row| &row.1)) >= MAX_BYTES
+}
+
 /// Whether the rows that were listed for these buckets still have these sums.
 pub fn add_up(rows: &[(u64, Key)], buckets: u64, sums: &[u64]) -> bool {
     let asked = (0..BUCKETS).zip(sums).filter(|(at, _)| buckets >> at & 1 == 1).map(|it| *it.1);
@@ -176,8 +181,6 @@ pub fn answer(
     readers: &Readers,
     subject: Subject,
     question: Question,
-    has_doubts: bool,
-    findings: &mut Findings,
 ) -> Result<Option<Answer>, Error> {
     Ok(match question {
         Question::Sums { after } => {
@@ -186,20 +189,9 @@ pub fn answer(
         Question::List { after, until, buckets } => {
             list(readers, subject, (&after, &until), buckets)?.map(Answer::List)
         }
-        Question::Show { keys, with_rows } => {
-            let asked = keys.clone();
-            let (mut shown, unchecked) = run.on_writer(move |w| {
-                Ok((
-                    show(&mut w.replica, subject, &keys, with_rows),
-                    copy::unchecked(&w.replica.db)?,
-                ))
-            })?;
-            findings.attach(subject, &asked, shown.as_deref_mut().unwrap_or_default());
-            if unchecked.is_some() {
-                shown.iter_mut().flatten().for_each(Shown::withhold);
-            }
-            shown.map(|it| Answer::showing(it, has_doubts))
-        }
+        Question::Show { keys, with_rows } => run
+            .on_writer(move |writer| Ok(show(&mut writer.replica, subject, &keys, with_rows)))?
+            .map(Answer::showing),
     })
 }
 
@@ -207,43 +199,30 @@ pub fn answer(
 mod tests {
     use super::*;
 
-    #[test]
-    fn shown_rows_are_understood_by_and_from_earlier_releases() {
-        #[derive(Serialize, Deserialize)]
-        enum Released {
-            Sums,
-            List,
-            Show(Vec<Shown>),
-        }
-        let versions = Some(RowVersions::forgotten(true));
-        let shown =
-            vec![Shown { hash: Some(7), versions: versions.clone(), ..Shown::default() }; 2];
-        let last = |frame: &[u8]| {
-            let shown = postcard::from_bytes::<Answer>(frame).ok()?.into_shown()?.pop()?;
-            Some((shown.hash?, shown.versions))
-        };
-        let frame = postcard::to_stdvec(&Released::Show(shown.clone())).unwrap();
-        assert_eq!(last(&frame), Some((7, None)));
-        let longer = postcard::to_stdvec(&Answer::showing(shown, false)).unwrap();
-        assert_eq!(last(&longer), Some((7, versions)));
-        assert!(longer.starts_with(&frame) && postcard::from_bytes::<Released>(&longer).is_ok());
+    #[derive(Debug, Serialize, Deserialize)]
+    enum Released {
+        Question(u64, Subject, Question),
     }
 
     #[test]
-    fn a_question_to_show_is_understood_by_and_from_earlier_releases() {
-        #[derive(Debug, PartialEq, Serialize, Deserialize)]
-        enum Released {
-            Sums,
-            List,
-            Show(Vec<Key>),
-        }
-        let asked = vec![vec![Value::Integer(7)]];
-        let frame = postcard::to_stdvec(&Released::Show(asked.clone())).unwrap();
-        let question = postcard::from_bytes(&frame).unwrap();
-        assert!(matches!(question, Question::Show { keys, with_rows: true } if keys == asked));
-        for with_rows in [false, true] {
-            let frame = postcard::to_stdvec(&Question::Show { keys: asked.clone(), with_rows });
-            assert_eq!(postcard::from_bytes(&frame.unwrap()), Ok(Released::Show(asked.clone())));
+    fn questions_pass_both_ways_between_releases_and_say_which_one_asks() {
+        let subject = Subject { schema: 3, table: 1 };
+        for question in [
+            Question::Sums { after: vec![7.into()] },
+            Question::List { after: Vec::new(), until: Vec::new(), buckets: 1 },
+            Question::Show { keys: vec![vec![7.into()]], with_rows: true },
+        ] {
+            let old = postcard::to_stdvec(&Released::Question(1, subject, question.clone()));
+            let new = Message::Question { id: 1, subject, question, only_detects: true };
+            let (old, new) = (old.unwrap(), postcard::to_stdvec(&new).unwrap());
+            assert!(new.starts_with(&old) && postcard::from_bytes::<Released>(&new).is_ok());
+            for (frame, is_new) in [(old, false), (new, true)] {
+                let Ok(Message::Question { only_detects, .. }) = postcard::from_bytes(&frame)
+                else {
+                    panic!("it is no question");
+                };
+                assert_eq!(only_detects, is_new);
+            }
         }
     }
 }

@@ -1,26 +1,32 @@
-//! The *audit*: compares this node's rows with its peers' in the background, and repairs its own.
+//! The *audit*: compares this node's rows with its peers' in the background, and never changes one
+//! by itself.
 //!
 //! Replication cannot see a flipped bit, or another program's write to the file. So every few
 //! seconds each node compares the hash of one range of rows with one peer. Rows often differ just
 //! because changes are in flight. A row has diverged only if both nodes built it from the same
-//! changes. If a *panel* of peers then outvotes this node, it takes their row and saves its own.
-//! If too few agree, the node fails health only if there is proof against it. What the logs say
-//! comes before any count of nodes.
+//! changes. The node then counts the members on each side, and refuses the table unless its own is
+//! the larger. A count does not say which row is right, so only an operator's [`Order`] replaces any.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `compare`, `shown` | Proving that a row differs from a peer's |
+//! | `census` | Counting the sides |
+//! | `refusals` | The tables that this node refuses |
+//! | `choice`, `displaced` | Taking the rows of the side that an operator has chosen |
+//! | `message`, `place` | What peers say to each other, and how far a pass has come |
 
-pub mod copy;
-mod disputes;
-mod logged;
+mod census;
+mod choice;
+mod compare;
+mod displaced;
 mod message;
-mod panel;
 mod place;
-mod settle;
+pub mod refusals;
 mod shown;
-mod testimony;
-pub mod undo;
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -29,19 +35,14 @@ use meshrow_core::ids::Address;
 use meshrow_schema::Catalog;
 use meshrow_store::{Bound, Readers};
 
-use self::copy::Check;
-use self::disputes::{Dispute, Disputes};
-use self::logged::LOG_REST;
-use self::message::{Answer, BUCKETS, Key, MAX_ROWS, Message, Question, Subject};
-use self::panel::SEATS;
+pub use self::choice::{Order, Outcome};
+use self::message::{Answer, Key, MAX_KEYS, Message, Question, Subject};
 use self::place::Place;
-use self::settle::Settled;
-use self::testimony::Findings;
 use crate::{Error, Run};
 
 /// Frames that may wait for this thread.
-pub const BACKLOG: usize = 64;
-/// The rest between ranges. It is short while there is something to mend.
+pub const BACKLOG: usize = 256;
+/// The rest between ranges.
 const REST: Duration = Duration::from_secs(2);
 const SHORT_REST: Duration = Duration::from_millis(20);
 /// In a hurry it rests this many times as long as the range took.
@@ -49,13 +50,12 @@ const QUICK_REST: u32 = 2;
 /// The next pass is with another peer after this long, since two may share their damage.
 const KEEP_PEER: Duration = Duration::from_secs(600);
 const ANSWER_TIME: Duration = Duration::from_secs(3);
-/// A pass that would check a copy tries a range this many more times before it gives its peer up.
-const RETRIES: u32 = 5;
 /// After this many peers in a row do not answer, the list is drawn up again.
 const MAX_SILENCES: u32 = 32;
 
 pub enum Input {
     Frame(Address, Bytes),
+    Order(Order, Sender<Result<Outcome, Error>>),
     Stop,
 }
 
@@ -63,69 +63,43 @@ struct Audit<'a> {
     run: &'a Run,
     inputs: Receiver<Input>,
     readers: Readers,
-    /// Other members and their regions, this one's first. The first is kept while it answers.
-    peers: Vec<(Address, String)>,
+    /// The other members, those of this region first. The first is kept while it answers and agrees.
+    peers: Vec<Address>,
     kept_since: Instant,
     /// The last pass's peer, if the next needs another.
     spent: Option<Address>,
-    /// See [`copy::elders`].
-    elders: Vec<Address>,
     stopped: bool,
     place: Place,
-    disputes: Disputes,
-    /// What peers are told. It holds while a dispute is taken out for review.
-    has_doubts: bool,
-    reviewed: Instant,
-    /// When the log may next be read, to break a tie.
-    log_is_due: Instant,
-    findings: Findings,
-    /// The rows for which peers want the log read.
-    requests: VecDeque<(Address, Subject, Vec<Key>)>,
+    /// When the sides were last counted again for the tables that it refuses.
+    recounted: Instant,
+    /// Rows on which a peer says that this node is not on the larger side, one lot for each table.
+    warnings: Vec<(Subject, Vec<Key>)>,
+    orders: VecDeque<(Order, Sender<Result<Outcome, Error>>)>,
     /// The writer's count when it was last heeded.
     missing_rows: u64,
-    /// Whether this pass has asked one peer throughout, and found no row on which they may differ.
-    agrees: bool,
-    check: Option<Check>,
-}
-
-/// What came of comparing one range.
-struct Compared {
-    until: Bound,
-    mended: u64,
 }
 
 pub fn run(run: &Run, inputs: Receiver<Input>) {
-    let readers = Readers::open(&run.shared.db_path);
     let has_tables = run.shared.committed.lock().fleet_state.schema_number() > 0;
     let mut audit = Audit {
         run,
         inputs,
-        readers,
+        readers: Readers::open(&run.shared.db_path),
         peers: Vec::new(),
         kept_since: Instant::now(),
         spent: None,
-        elders: Vec::new(),
         stopped: false,
         place: Place::load(&run.shared.db_path, has_tables),
-        disputes: Disputes::default(),
-        has_doubts: false,
-        reviewed: Instant::now(),
-        log_is_due: Instant::now() + LOG_REST,
-        findings: Findings::default(),
-        requests: VecDeque::new(),
+        recounted: Instant::now(),
+        warnings: Vec::new(),
+        orders: VecDeque::new(),
         missing_rows: 0,
-        agrees: false,
-        check: None,
     };
     while !audit.stopped {
         audit.rest(REST.mul_f64(0.5 + fastrand::f64()));
         if let Err(error) = audit.pass() {
             audit.on_error(error);
         }
-    }
-    if !audit.disputes.is_empty() {
-        // The next run must find them again soon.
-        audit.place.hurry();
     }
     audit.place.save();
 }
@@ -135,7 +109,7 @@ impl Audit<'_> {
         !self.stopped && self.run.shared.is_ready.load(Relaxed)
     }
 
-    /// A file whose structure is broken cannot be mended row by row.
+    /// A file whose structure is broken is rebuilt from a peer's.
     fn on_error(&self, error: Error) {
         match error {
             Error::Damaged(_) if !self.peers.is_empty() => {
@@ -145,67 +119,75 @@ impl Audit<'_> {
         }
     }
 
+    fn catalog(&self) -> Result<Catalog, Error> {
+        Ok(self.readers.with(|conn| Ok(Catalog::load(conn)?))?)
+    }
+
     /// Goes on from its place to the end of the last table, unless something stops it.
     fn pass(&mut self) -> Result<(), Error> {
         self.choose_peers();
-        if self.peers.is_empty() {
-            self.disputes = Disputes::default();
-            self.publish();
-        }
-        if !self.is_active() || self.peers.is_empty() {
-            return Ok(());
-        }
-        self.begin_check()?;
-        let (mut silences, mut has_begun) = (0, false);
-        loop {
-            let catalog = self.readers.with(|conn| Ok(Catalog::load(conn)?))?;
+        let mut silences = 0;
+        while self.is_active() && silences <= MAX_SILENCES {
+            let catalog = self.catalog()?;
+            self.review_refusals(&catalog)?;
+            if self.peers.is_empty() {
+                break;
+            }
             self.heed_missing_rows();
-            self.review_disputes(&catalog);
-            let Some((table, after)) = self.place.next(&catalog) else { return self.end_pass() };
-            let (subject, began) =
-                (Subject { schema: catalog.version, table: table.id }, Instant::now());
-            let compared = self.compare(subject, &table.name, &after);
+            let Some((table, after)) = self.place.next(&catalog) else {
+                self.end_pass();
+                break;
+            };
+            let (subject, began) = (Subject::of(&catalog, table.id), Instant::now());
             // A table that cannot be read must not keep the others waiting.
-            let compared = compared.inspect_err(|_| self.place.advance(Bound::new()))?;
-            silences = if compared.is_some() { 0 } else { silences + 1 };
-            has_begun |= compared.is_some();
-            let would_check = has_begun && self.agrees && self.check.is_some();
-            let rest = match compared {
-                None if would_check && silences <= RETRIES => REST,
+            let until = self.check_range(subject, &after);
+            let rest = match until.inspect_err(|_| self.place.advance(Bound::new()))? {
                 None => {
-                    self.agrees &= !has_begun;
+                    silences += 1;
                     self.peers.rotate_left(1);
                     REST
                 }
-                // It may have more to mend than one answer could list.
-                Some(Compared { mended: 1.., .. }) => SHORT_REST,
-                Some(Compared { until, .. }) => {
+                Some(until) => {
+                    silences = 0;
                     self.place.advance(until);
                     let quick = (QUICK_REST * began.elapsed()).clamp(SHORT_REST, REST);
                     if self.place.is_quick() { quick } else { REST }
                 }
             };
             self.rest(rest);
-            if !self.is_active() || silences > MAX_SILENCES {
-                return Ok(());
-            }
         }
+        Ok(())
     }
 
-    fn end_pass(&mut self) -> Result<(), Error> {
-        let peer = self.peers[0].0;
+    /// Gives the range's end, or `None` if it cannot be compared with this peer's now.
+    fn check_range(&mut self, subject: Subject, after: &Bound) -> Result<Option<Bound>, Error> {
+        if self.run.shared.refusals.lock().has(subject.table) {
+            return Ok(Some(Bound::new()));
+        }
+        let peer = self.peers[0];
+        let Some((until, mut keys)) = self.unequal_rows(peer, subject, after)? else {
+            return Ok(None);
+        };
+        fastrand::shuffle(&mut keys);
+        keys.truncate(MAX_KEYS);
+        let Some(keys) = self.contradictions(peer, subject, keys)? else { return Ok(None) };
+        if keys.is_empty() {
+            return Ok(Some(until));
+        }
+        tracing::warn!("{} rows differ from {peer}'s, for no change that explains it", keys.len());
+        self.place.hurry();
+        let Some(census) = self.judge(subject, keys)? else { return Ok(None) };
+        self.warn_others(subject, &census);
+        // With this peer, each range might need a census.
+        self.peers.rotate_left(1);
+        Ok(Some(until))
+    }
+
+    fn end_pass(&mut self) {
         if self.place.is_quick() || self.kept_since.elapsed() >= KEEP_PEER {
-            (self.spent, self.kept_since) = (Some(peer), Instant::now());
+            (self.spent, self.kept_since) = (Some(self.peers[0]), Instant::now());
         }
         self.place.end_pass();
-        if let Some(check) = self.check.as_mut().filter(|_| self.agrees) {
-            check.agreed.insert(peer);
-        }
-        let Some(check) = self.check.take_if(|check| check.is_over(&self.peers, &self.elders))
-        else {
-            return Ok(());
-        };
-        self.run.on_writer(move |writer| check.finish(&mut writer.replica))
     }
 
     /// The writer can see some damage without any peer.
@@ -217,214 +199,102 @@ impl Audit<'_> {
         }
     }
 
-    /// Judges disputes again if that is due, up to the first that has not ended.
-    fn review_disputes(&mut self, catalog: &Catalog) {
-        if self.reviewed.elapsed() < REST {
-            return;
-        }
-        while let Some(old) = self.disputes.take() {
-            let subject = Subject { schema: catalog.version, table: old.table };
-            let settled = match catalog.table_by_id(old.table) {
-                Some(table) => self.settle(old.peer, (subject, &table.name), old.keys.clone()),
-                None => Ok(Some(Settled::default())),
-            };
-            let next = match settled {
-                Ok(Some(Settled { dispute: None, .. })) => {
-                    // There may have been more than it could keep.
-                    self.place.hurry();
-                    continue;
-                }
-                Ok(Some(Settled { dispute: Some(new), .. })) => {
-                    Dispute { doubted: new.doubted.and(old.doubted).or(new.doubted), ..new }
-                }
-                Ok(None) | Err(_) => Dispute { peer: self.peers[0].0, ..old },
-            };
-            self.disputes.add(next);
-            break;
-        }
-        self.reviewed = Instant::now();
-        self.publish();
-    }
-
-    fn add_dispute(&mut self, dispute: Dispute) {
-        if self.disputes.is_empty() {
-            tracing::warn!("{}, and it cannot be mended; run `meshrow verify`", dispute.found);
-            self.place.hurry();
-        }
-        self.disputes.add(dispute);
-        self.publish();
-    }
-
-    fn publish(&mut self) {
-        self.has_doubts = self.disputes.has_doubts();
-        let mut stats = self.run.shared.stats.lock();
-        (stats.divergence, stats.is_in_doubt) =
-            (self.disputes.warning(), self.disputes.fails_health());
-    }
-
-    /// While the file is an unchecked copy, each pass is with a peer that has yet to agree with it.
-    fn begin_check(&mut self) -> Result<(), Error> {
-        let name = self.run.on_writer(|writer| copy::unchecked(&writer.replica.db))?;
-        if self.check.as_ref().map(|check| &check.name) != name.as_ref() {
-            self.check = name.map(|name| Check { name, agreed: HashSet::new() });
-        }
-        if let Some(check) = &self.check {
-            fastrand::shuffle(&mut self.peers);
-            let is_needed = |peer| check.agreed.len() < SEATS - 2 || self.elders.contains(&peer);
-            self.peers.sort_by_key(|(peer, _)| (check.agreed.contains(peer), !is_needed(*peer)));
-        }
-        self.agrees = self.place.is_at_start();
-        Ok(())
-    }
-
     fn choose_peers(&mut self) {
-        let fleet_state = &self.run.shared.committed.lock().fleet_state;
-        self.elders = copy::elders(fleet_state, self.run.member);
-        let me = fleet_state.member(self.run.member).map(|me| &me.member_info);
-        let member_infos = fleet_state.members().map(|(_, member)| &member.member_info);
-        let mut member_infos: Vec<_> =
-            member_infos.filter(|c| me.is_some_and(|me| me.address != c.address)).collect();
-        fastrand::shuffle(&mut member_infos);
-        let kept = self.peers.first().map(|(peer, _)| peer);
-        let spent = self.spent.take();
-        member_infos.sort_by_key(|c| {
-            (
-                Some(c.address) == spent,
-                me.is_some_and(|me| me.region != c.region),
-                Some(&c.address) != kept,
-            )
-        });
-        let mut seen = HashSet::new();
-        member_infos.retain(|member_info| seen.insert(member_info.address));
-        self.peers = member_infos
-            .iter()
-            .map(|member_info| (member_info.address, member_info.region.clone()))
-            .collect();
+        let (kept, spent) = (self.peers.first().copied(), self.spent.take());
+        let mut others = self.other_members();
+        others.sort_by_key(|&(peer, is_far)| (Some(peer) == spent, is_far, Some(peer) != kept));
+        self.peers = others.into_iter().map(|(peer, _)| peer).collect();
     }
 
-    /// Gives `None` if the peer did not answer or has another schema, or if this node is behind.
-    fn compare(
-        &mut self,
-        subject: Subject,
-        name: &str,
-        after: &Bound,
-    ) -> Result<Option<Compared>, Error> {
-        let peer = self.peers[0].0;
-        let question = Question::Sums { after: after.clone() };
-        let Some(Answer::Sums { until, sums }) = self.ask(peer, subject, question) else {
-            return Ok(None);
-        };
-        let Some((until, own)) = message::sums(&self.readers, subject, after, Some(until))? else {
-            return Ok(None);
-        };
-        let buckets = (0..BUCKETS).map(|at| u64::from(sums.get(at) != own.get(at)) << at).sum();
-        if buckets == 0 {
-            return Ok(Some(Compared { until, mended: 0 }));
-        }
-        let mut list = |buckets| {
-            let question = Question::List { after: after.clone(), until: until.clone(), buckets };
-            match self.ask(peer, subject, question)? {
-                Answer::List(rows) => Some((buckets, rows)),
-                _ => None,
-            }
-        };
-        let listed = match list(buckets) {
-            // A row that has changed since is in another bucket, and a busy one would always escape.
-            Some((_, rows)) if buckets != u64::MAX && !message::add_up(&rows, buckets, &sums) => {
-                list(u64::MAX)
-            }
-            listed => listed,
-        };
-        let Some((buckets, theirs)) = listed else { return Ok(None) };
-        let Some(own) = message::list(&self.readers, subject, (after, &until), buckets)? else {
-            return Ok(None);
-        };
-        // A peer of an earlier release would show it the very rows that it is pulling.
-        if self.run.shared.is_catching_up.load(Relaxed) {
-            return Ok(None);
-        }
-        let (theirs, own) = (BTreeSet::from_iter(theirs), BTreeSet::from_iter(own));
-        let keys: BTreeSet<_> =
-            own.symmetric_difference(&theirs).map(|(_, key)| key.clone()).collect();
-        let keys = keys.into_iter().take(MAX_ROWS / 8).collect();
-        let Some(Settled { mended, dispute }) = self.settle(peer, (subject, name), keys)? else {
-            return Ok(None);
-        };
-        dispute.into_iter().for_each(|it| self.add_dispute(it));
-        Ok(Some(Compared { until, mended }))
+    /// Their addresses in random order, each once, and whether they are in another region.
+    fn other_members(&self) -> Vec<(Address, bool)> {
+        let fleet_state = &self.run.shared.committed.lock().fleet_state;
+        let Some(me) = fleet_state.member(self.run.member) else { return Vec::new() };
+        let (me, mut seen) = (&me.member_info, HashSet::from([me.member_info.address]));
+        let others = fleet_state.members().map(|(_, it)| &it.member_info);
+        let others = others.filter(|it| seen.insert(it.address));
+        let mut others = Vec::from_iter(others.map(|it| (it.address, it.region != me.region)));
+        fastrand::shuffle(&mut others);
+        others
     }
 
     fn ask(&mut self, peer: Address, subject: Subject, question: Question) -> Option<Answer> {
-        let id = fastrand::u64(..1 << 28);
-        self.send(peer, &Message::Question(id, subject, question));
-        self.listen(ANSWER_TIME, Some((peer, id)))
+        self.ask_all(&[peer], subject, question).remove(&peer)?
+    }
+
+    /// Has no entry for a peer that is silent, and `None` for one that has another schema.
+    fn ask_all(
+        &mut self,
+        peers: &[Address],
+        subject: Subject,
+        question: Question,
+    ) -> HashMap<Address, Option<Answer>> {
+        let (id, deadline) = (fastrand::u64(..1 << 28), Instant::now() + ANSWER_TIME);
+        let question = Message::Question { id, subject, question, only_detects: true };
+        peers.iter().for_each(|peer| self.send(*peer, &question));
+        let mut answers = HashMap::new();
+        while answers.len() < peers.len() && !self.stopped && Instant::now() < deadline {
+            let heard = self.receive(deadline).filter(|it| it.1 == id && peers.contains(&it.0));
+            answers.extend(heard.map(|(peer, _, answer)| (peer, answer)));
+        }
+        answers
     }
 
     fn send(&self, to: Address, message: &Message) {
         self.run.carry(to, Lane::Bulk, Channel::Audit, message);
     }
 
-    /// Answers peers for at least `time`, and reads the log for them.
+    /// Answers peers for at least `time`, and does the work that has come from them or an operator.
     fn rest(&mut self, time: Duration) {
         let deadline = Instant::now() + time;
         while !self.stopped && Instant::now() < deadline {
-            if let Some((peer, subject, keys)) = self.requests.pop_front() {
-                self.read_log_for(peer, subject, keys).unwrap_or_else(|error| self.on_error(error));
-                continue;
+            if let Some((order, reply)) = self.orders.pop_front() {
+                // The operator may have stopped waiting.
+                let _ = reply.send(self.obey(order));
+            } else if let Some((subject, keys)) = self.warnings.pop() {
+                self.judge(subject, keys).map_or_else(|error| self.on_error(error), drop);
+            } else {
+                self.receive(deadline);
             }
-            self.receive(deadline, None);
         }
     }
 
-    /// Answers peers for `time`, or until the awaited answer comes.
-    fn listen(&mut self, time: Duration, awaited: Option<(Address, u64)>) -> Option<Answer> {
+    /// Answers peers for `time`.
+    fn listen(&mut self, time: Duration) {
         let deadline = Instant::now() + time;
         while !self.stopped && Instant::now() < deadline {
-            if let Some(answer) = self.receive(deadline, awaited) {
-                return answer;
-            }
+            self.receive(deadline);
+        }
+    }
+
+    /// Deals with the next input, if one comes in time. Gives it back if it is an answer.
+    fn receive(&mut self, deadline: Instant) -> Option<(Address, u64, Option<Answer>)> {
+        match self.inputs.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+            Ok(Input::Frame(from, frame)) => return self.on_frame(from, &frame),
+            Ok(Input::Order(order, reply)) => self.orders.push_back((order, reply)),
+            Ok(Input::Stop) | Err(RecvTimeoutError::Disconnected) => self.stopped = true,
+            Err(RecvTimeoutError::Timeout) => {}
         }
         None
     }
 
-    /// Deals with the next frame, if one comes in time. Gives what it says if it is the awaited one.
-    fn receive(
-        &mut self,
-        deadline: Instant,
-        awaited: Option<(Address, u64)>,
-    ) -> Option<Option<Answer>> {
-        let left = deadline.saturating_duration_since(Instant::now());
-        let (from, frame) = match self.inputs.recv_timeout(left) {
-            Ok(Input::Frame(from, frame)) => (from, frame),
-            Err(RecvTimeoutError::Timeout) => return None,
-            Ok(Input::Stop) | Err(RecvTimeoutError::Disconnected) => {
-                self.stopped = true;
-                return None;
+    fn on_frame(&mut self, from: Address, frame: &[u8]) -> Option<(Address, u64, Option<Answer>)> {
+        match postcard::from_bytes(frame).ok()? {
+            Message::Answer(id, answer) => return Some((from, id, answer)),
+            _ if !self.is_active() => {}
+            Message::Question { id, only_detects: false, .. } => {
+                self.send(from, &Message::Answer(id, None));
             }
-        };
-        match postcard::from_bytes(&frame).ok()? {
-            Message::Answer(id, answer) => return (awaited == Some((from, id))).then_some(answer),
-            Message::Question(id, subject, question) => {
-                let answer = match self.is_active() {
-                    true => message::answer(
-                        self.run,
-                        &self.readers,
-                        subject,
-                        question,
-                        self.has_doubts,
-                        &mut self.findings,
-                    ),
-                    false => Ok(None),
-                };
+            Message::Question { id, subject, question, .. } => {
+                let answer = message::answer(self.run, &self.readers, subject, question);
                 let answer = answer.map_err(|error| self.on_error(error)).unwrap_or_default();
                 self.send(from, &Message::Answer(id, answer));
             }
-            Message::ReadLog(subject, keys) => {
-                // A peer asks again for as long as it needs to.
-                self.requests.retain(|it| it.0 != from);
-                self.requests.push_back((from, subject, keys));
-                self.requests.truncate(SEATS);
+            Message::Warning(subject, keys) => {
+                self.warnings.retain(|it| it.0.table != subject.table);
+                self.warnings.push((subject, keys));
             }
+            Message::ReadLog => {}
         }
         None
     }

@@ -34,7 +34,7 @@ pub struct Place {
 }
 
 impl Place {
-    /// Tables that come without a place may have been damaged by a release that kept none, so it hurries.
+    /// Tables that come without a place, as from a backup, have never been compared, so it hurries.
     pub fn load(db_path: &Path, has_tables: bool) -> Self {
         let path = db_path.with_file_name(FILE);
         let saved = fs::read(&path).ok().and_then(|bytes| read_checked::<Saved>(&bytes));
@@ -45,7 +45,7 @@ impl Place {
         place
     }
 
-    pub fn is_at_start(&self) -> bool {
+    fn is_at_start(&self) -> bool {
         self.now.table == 0
     }
 

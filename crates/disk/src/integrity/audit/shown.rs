@@ -2,13 +2,13 @@
 
 use std::convert::Infallible;
 
-use meshrow_core::ids::{Address, HlcTimestamp, Micros};
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Cell, ColumnId, Effect, Op, RowVersions, Value};
 use meshrow_store::hash_row;
 use serde::{Deserialize, Serialize};
 
 use super::message::{Key, MAX_BYTES, MAX_ROWS, Subject, size};
-use super::testimony::Testimony;
 use crate::writer::replica::Replica;
 
 /// In place of the hash of a row of which it is known only that it exists.
@@ -20,23 +20,15 @@ pub struct Shown {
     pub history: History,
     /// `None` if there is no row.
     pub hash: Option<u64>,
-    /// The row, if it was asked for, and the answer had room for it and [vouches](Self::withhold) for it.
+    /// The row, if it was asked for, and the answer had room for it.
     pub row: Option<Vec<Value>>,
-    /// All that decides how later changes merge with it. Earlier releases do not show that.
+    /// All that decides how later changes merge with it.
     #[serde(skip)]
     pub versions: Option<RowVersions>,
-    /// Its node fails health over some rows, or is about to.
-    #[serde(skip)]
-    pub has_doubts: bool,
-    /// `None` until its node has read its log for this row.
-    #[serde(skip)]
-    pub testimony: Option<Testimony>,
-    /// The peer that showed it.
-    #[serde(skip)]
-    pub by: Option<Address>,
 }
 
 impl Shown {
+    /// This is the proof that one of the two is damaged.
     pub fn contradicts(&self, other: &Self) -> bool {
         self.history == other.history && self.hash != other.hash
     }
@@ -48,21 +40,6 @@ impl Shown {
 
     pub fn is_whole(&self) -> bool {
         self.hash.is_some() == self.row.is_some()
-    }
-
-    /// It has no row, though an insert has come after every delete. That needs no second witness.
-    pub fn is_plainly_lost(&self) -> bool {
-        self.hash.is_none() && self.history.life > self.history.deleted
-    }
-
-    /// Its own node's log shows it to be wrong.
-    pub fn is_refuted(&self) -> bool {
-        self.testimony.as_ref().is_some_and(|it| it.is_refuted)
-    }
-
-    /// Makes it one that is not whole, and so cannot be copied.
-    pub fn withhold(&mut self) {
-        (self.row, self.versions) = (self.hash.is_none().then(Vec::new), None);
     }
 
     /// What it would be with the updates that only `own` has had, if that can be told. `cells` has the
@@ -85,9 +62,6 @@ impl Shown {
                 let Ok(_) = versions.merge(stamp, &update, 0, |_| Ok::<_, Infallible>(None));
             }
         }
-        if let Some(testimony) = &mut new.testimony {
-            testimony.narrow_to(new.row.as_deref().unwrap_or_default());
-        }
         new.hash = match (new.hash, &new.row) {
             (None, _) => None,
             (Some(_), Some(row)) => Some(hash(row)),
@@ -100,7 +74,7 @@ impl Shown {
 /// A value that an update assigned, with that update's stamp.
 type Stamped = (Cell, HlcTimestamp);
 
-pub fn hash(row: &[Value]) -> u64 {
+fn hash(row: &[Value]) -> u64 {
     hash_row(row.iter().map(Value::as_ref), &mut Vec::new())
 }
 
@@ -126,9 +100,9 @@ impl History {
         *self == Self::new(versions, self.prune_point)
     }
 
-    pub fn is_held_by(&self, replica: &Replica) -> bool {
+    pub fn is_held_by(&self, fleet_state: &FleetState) -> bool {
         let assigned = self.assigned.iter().map(|it| it.1);
-        assigned.chain(self.life).chain(self.deleted).all(|it| replica.fleet_state.holds(it))
+        assigned.chain(self.life).chain(self.deleted).all(|it| fleet_state.holds(it))
     }
 
     /// With the changes of `other` too, unless it has an insert or a delete that would then count.
@@ -159,7 +133,7 @@ fn inspect(
     let inspect = |(at, key): (usize, &Key)| {
         let (row, versions) = replica.db.inspect(subject.table, key).ok()?;
         let (history, hash) = (History::new(&versions, prune_point), row.as_deref().map(hash));
-        let mut shown = Shown { history, hash, row, versions: Some(versions), ..Shown::default() };
+        let mut shown = Shown { history, hash, row, versions: Some(versions) };
         each(replica, at, &mut shown);
         Some(shown)
     };
@@ -173,16 +147,7 @@ pub fn show(
     keys: &[Key],
     with_rows: bool,
 ) -> Option<Vec<Shown>> {
-    show_within(replica, subject, keys, with_rows.then_some(MAX_BYTES))
-}
-
-/// With as many of the rows as fit into `room` bytes.
-pub fn show_within(
-    replica: &mut Replica,
-    subject: Subject,
-    keys: &[Key],
-    mut room: Option<usize>,
-) -> Option<Vec<Shown>> {
+    let mut room = with_rows.then_some(MAX_BYTES);
     inspect(replica, subject, keys, |_, _, shown| fit(shown, &mut room))
 }
 
@@ -194,8 +159,8 @@ fn fit(shown: &mut Shown, room: &mut Option<usize>) {
     shown.versions.take_if(|it| !takes(size(it.hidden.iter().map(|cell| &cell.1))));
 }
 
-/// This node's rows, to compare with its peers' `answers`. Where it holds all the changes that made a peer's row,
-/// both get one history:
+/// This node's rows, to compare with its peers' `answers`. Only `room` bytes of them come whole. Where it holds
+/// all the changes that made a peer's row, both get one history:
 ///
 /// - Its own row counts as made by those changes, since a node that has lost a row may have lost versions too.
 /// - The peer's row gets the updates that only this node has had, since a busy row never stands still.
@@ -204,15 +169,16 @@ pub fn show_beside(
     subject: Subject,
     keys: &[Key],
     answers: &mut [Vec<Shown>],
-    with_rows: bool,
+    room: usize,
 ) -> Option<Vec<Shown>> {
     let columns = replica.db.catalog().table_by_id(subject.table)?.columns.iter();
     let columns = Vec::from_iter(columns.filter(|it| it.generated.is_none()).map(|it| it.id));
-    let mut room = with_rows.then_some(MAX_BYTES);
+    let mut room = Some(room);
     inspect(replica, subject, keys, |replica, at, own| {
         let cells = updates(own, &columns);
         let opinions = answers.iter_mut().filter_map(|answer| answer.get_mut(at));
-        let held = Vec::from_iter(opinions.filter(|it| it.history.is_held_by(replica)));
+        let held =
+            Vec::from_iter(opinions.filter(|it| it.history.is_held_by(&replica.fleet_state)));
         for theirs in &held {
             if let Some(history) = own.history.with(&theirs.history) {
                 own.history = history;

@@ -23,13 +23,14 @@ fn known_issue_that_another_program_reads_a_flipped_value_until_the_node_finds_i
     assert!(read.is_none_or(|it| it == "a sound value"), "it read the flipped value");
 }
 
-/// With one peer, the audit has no majority to go by.
+/// It is cut off, so the audit cannot find the row first.
 #[test]
 #[should_panic = "it answered with the wrong row"]
 fn known_issue_that_a_node_answers_with_a_row_that_was_wrong_when_it_was_written() {
     let fleet = TestFleet::up(2, 1);
     fleet.n(0).write("INSERT INTO items VALUES (1, 'right')").ok();
     fleet.converge();
+    fleet.partition("n1").unwrap();
     fleet.tamper("n1", "UPDATE items SET value = 'wrong'");
     assert_eq!(fleet.n(1).rows(VALUE), json!([["right"]]), "it answered with the wrong row");
 }

@@ -38,7 +38,7 @@ impl Audience {
         self.tables.is_empty() && self.caller.reads_all()
     }
 
-    fn follows(&self, name: &str) -> bool {
+    pub fn follows(&self, name: &str) -> bool {
         (self.tables.is_empty() || self.tables.iter().any(|it| it.eq_ignore_ascii_case(name)))
             && self.caller.may_read(name)
     }

@@ -75,6 +75,8 @@ impl Node {
     ) -> Result<mpsc::Receiver<Bytes>, ApiError> {
         tables.iter().try_for_each(|name| caller.check_read(name))?;
         self.check_followed(tables, from.as_ref()).await?;
+        let audience = Audience::new(caller, tables);
+        self.check_served(|name| audience.follows(name)).await?;
         budget::check_to_keep()?;
         let place = CONSUMERS.try_acquire().map_err(|_| {
             ApiError::new(
@@ -87,7 +89,7 @@ impl Node {
         let ((chunks, receiver), now) = (mpsc::channel(2), Instant::now());
         let mut consumer = Consumer {
             node: self.clone(),
-            audience: Audience::new(caller, tables),
+            audience,
             names: None,
             cursor,
             schema_version: None,
@@ -165,6 +167,8 @@ impl Consumer {
             });
             // A node that is being rebuilt knows less than it did, which is no gap.
             node.readers()?;
+            let audience = &self.audience;
+            node.check_served(|name| audience.follows(name)).await?;
             let goal = goal.map_err(End::Gap)?;
             has_moved |= !goal.wants.is_empty();
             let is_reached = goal.wants.is_empty() || self.send_some_of(&goal).await?;

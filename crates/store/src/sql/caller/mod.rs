@@ -2,6 +2,7 @@
 
 mod rate;
 mod reach;
+pub mod refused;
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU64;
@@ -206,12 +207,13 @@ impl Caller {
         ApiError::new(Code::Forbidden, message)
     }
 
-    /// Refuses a statement that, on this schema, would reach a table outside the grants.
+    /// Refuses a statement that, on this schema, would reach a table outside the grants, or one that
+    /// the node [refuses](refused) to all.
     pub fn check_statement(&self, schema: &Schema, sql: &str) -> Result<(), ApiError> {
-        if self.reads_all() && matches!(self.grants().write, Tables::All) {
-            return Ok(());
+        if !self.reads_all() || !matches!(self.grants().write, Tables::All) {
+            self.reach(schema).check(self, sql)?;
         }
-        self.reach(schema).check(self, sql)
+        refused::check_statement(schema, sql)
     }
 
     /// The schema without the tables that it may not read, their indexes, and the views over them.

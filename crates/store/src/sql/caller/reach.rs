@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
 use meshrow_model::{ApiError, Code};
-use meshrow_schema::{Catalog, RESERVED_PREFIX, quote};
+use meshrow_schema::{Catalog, RESERVED_PREFIX, Table, quote};
 use parking_lot::{Mutex, RwLock};
 
 use super::Caller;
@@ -36,18 +36,38 @@ pub(super) struct Reach {
 }
 
 /// Runs of ASCII letters, digits and underscores. However SQL quotes a name, its words stay whole.
-fn words(text: &str) -> impl Iterator<Item = &str> {
+pub(super) fn words(text: &str) -> impl Iterator<Item = &str> {
     text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_').filter(|it| !it.is_empty())
 }
 
 /// It is empty for a name that has none, which any statement may then hold.
-fn first_word(name: &str) -> String {
+pub(super) fn first_word(name: &str) -> String {
     words(name).next().unwrap_or_default().to_ascii_lowercase()
 }
 
 /// What the stand-in for a hidden table reads. Nothing has such a name.
 fn missing(table: u32) -> String {
     format!("{RESERVED_PREFIX}_hidden_{table}")
+}
+
+/// Compiles statements on a schema in which each table that `is_hidden` is a broken view.
+pub(super) fn describer_without(
+    catalog: &Catalog,
+    is_hidden: impl Fn(&Table) -> bool,
+) -> crate::Result<Describer> {
+    let mut copy = catalog.clone();
+    copy.indexes.retain(|index| !catalog.table(&index.table).is_some_and(&is_hidden));
+    // Were it only left out, its name could pass to a built-in table such as `json_each`.
+    for table in copy.tables.iter_mut().filter(|it| is_hidden(it)) {
+        let (name, missing) = (quote(&table.name), missing(table.id));
+        table.sql = format!("CREATE VIEW {name} AS SELECT * FROM {missing}");
+    }
+    Describer::new(&copy)
+}
+
+/// The hidden table that such a describer's complaint is about, if any.
+pub(super) fn met_in<'c>(catalog: &'c Catalog, complaint: &str) -> Option<&'c Table> {
+    catalog.tables.iter().find(|table| words(complaint).any(|word| word == missing(table.id)))
 }
 
 impl Reach {
@@ -106,28 +126,16 @@ impl Reach {
 
     fn describe(&self, caller: &Caller, sql: &str) -> Result<Description, ApiError> {
         let idle = self.describer.lock().take();
-        let mut describer = idle.map_or_else(|| self.new_describer(caller), Ok)?;
+        let new = || describer_without(&self.catalog, |it| !caller.may_read(&it.name));
+        let mut describer = idle.map_or_else(new, Ok)?;
         let description = describer.describe(sql).map_err(ApiError::from);
         *self.describer.lock() = Some(describer);
         description.map_err(|error| self.explain(caller, &error.error).unwrap_or(error))
     }
 
-    fn new_describer(&self, caller: &Caller) -> crate::Result<Describer> {
-        let mut catalog = Catalog::clone(&self.catalog);
-        catalog.indexes.retain(|index| caller.may_read(&index.table));
-        // Were it only left out, its name could pass to a built-in table such as `json_each`.
-        for table in catalog.tables.iter_mut().filter(|it| !caller.may_read(&it.name)) {
-            let (name, missing) = (quote(&table.name), missing(table.id));
-            table.sql = format!("CREATE VIEW {name} AS SELECT * FROM {missing}");
-        }
-        Describer::new(&catalog)
-    }
-
     /// The refusal for SQLite's complaint, if that is about a stand-in.
     fn explain(&self, caller: &Caller, complaint: &str) -> Option<ApiError> {
-        let mut tables = self.catalog.tables.iter();
-        let table = tables.find(|table| words(complaint).any(|word| word == missing(table.id)))?;
-        let name = &table.name;
+        let name = &met_in(&self.catalog, complaint)?.name;
         (!caller.may_read(name)).then(|| {
             caller.refusal(format_args!("use {name}, which is not in its `read=` or `write=`"))
         })

@@ -1,21 +1,20 @@
-//! `mended.sql`: what each row held before it was mended, as the SQL that puts it back.
-//!
-//! A snapshot copies its donor's faults, so the nodes that outvote this one can all be wrong.
+//! `displaced-TIME.sql`: what rows held before an operator chose another node's, as the SQL that
+//! puts them back.
 
 use std::fmt::Write as _;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 
+use meshrow_core::ids::{Micros, SECOND};
 use meshrow_core::rows::Value;
-use meshrow_schema::quote_text;
-use meshrow_schema::{Table, quote};
+use meshrow_schema::{Table, quote, quote_text};
 
-/// Past this size nothing more is mended.
-const MAX_BYTES: u64 = 256 << 20;
+/// About the most that the writer adds to the file at once.
+pub const LOT_BYTES: usize = 8 << 20;
 
-pub fn path(db_path: &Path) -> PathBuf {
-    db_path.with_file_name("mended.sql")
+pub fn path(db_path: &Path, time: Micros) -> PathBuf {
+    db_path.with_file_name(format!("displaced-{}.sql", time / SECOND))
 }
 
 /// Adds a line that makes `key` hold `row` again.
@@ -37,22 +36,12 @@ pub fn describe(lines: &mut String, table: &Table, key: &[Value], row: Option<&[
 pub fn keep(path: &Path, lines: &str) -> io::Result<()> {
     let mut file = File::options().create(true).append(true).open(path)?;
     let length = file.metadata()?.len();
-    if length > MAX_BYTES {
-        return Err(io::Error::other("it is full"));
-    }
     if let Err(error) = file.write_all(lines.as_bytes()) {
         file.set_len(length)?;
         return Err(error);
     }
     file.sync_all()?;
     path.parent().map_or(Ok(()), meshrow_log::sync_dir)
-}
-
-/// What `status` says for as long as the file is there.
-pub fn warning(path: &Path) -> Option<String> {
-    fs::metadata(path).ok().filter(|file| file.len() > 0)?;
-    let path = path.display();
-    Some(format!("rows were mended from peers; see what they held in {path}, then delete it"))
 }
 
 /// A literal on one line that SQLite reads back as the same value.

@@ -1,0 +1,131 @@
+//! The tables that this node refuses, and the file `refused` that keeps them through a restart.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use meshrow_core::rows::TableId;
+use meshrow_schema::Catalog;
+use meshrow_store::refused::{self, EVERY_TABLE};
+use serde::{Deserialize, Serialize};
+
+use super::Audit;
+use super::message::Key;
+use crate::directory::vote::{read_checked, write_checked};
+use crate::{Error, Notice, run};
+
+const FILE: &str = "refused";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Refusal {
+    /// It may have keys and values, so it is for status and not for the log.
+    pub reason: String,
+    /// The row whose sides were counted, if that was the cause.
+    pub witness: Option<Key>,
+}
+
+pub struct Refusals {
+    path: PathBuf,
+    tables: BTreeMap<TableId, Refusal>,
+    /// As of the audit's last look at the schema.
+    names: BTreeMap<TableId, String>,
+    is_saved: bool,
+}
+
+impl Refusals {
+    /// A file that cannot be read may have named any table.
+    pub fn load(db_path: &Path) -> Self {
+        let path = db_path.with_file_name(FILE);
+        let tables = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Some(BTreeMap::new()),
+            bytes => bytes.ok().and_then(|bytes| read_checked(&bytes)),
+        };
+        let tables = tables.unwrap_or_else(|| {
+            let reason = format!("{} cannot be read", path.display());
+            [(EVERY_TABLE, Refusal { reason, witness: None })].into()
+        });
+        refused::set(tables.keys().copied().collect());
+        Self { path, tables, names: BTreeMap::new(), is_saved: true }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tables.is_empty()
+    }
+
+    pub fn has(&self, table: TableId) -> bool {
+        self.tables.contains_key(&table)
+    }
+
+    pub fn witnesses(&self) -> Vec<(TableId, Key)> {
+        self.tables.iter().filter_map(|(id, it)| Some((*id, it.witness.clone()?))).collect()
+    }
+
+    /// One for each table.
+    pub fn warnings(&self) -> Vec<String> {
+        let warning = |(id, Refusal { reason, .. }): (_, &Refusal)| {
+            let name = self.names.get(id).map_or("a table", String::as_str);
+            format!(
+                "this node refuses {name}, whose rows differ from its peers': {reason}. Compare \
+                 the nodes with `meshrow verify`, and then run `meshrow choose NODE TABLE`"
+            )
+        };
+        self.tables.iter().map(warning).collect()
+    }
+
+    /// Call it once a donor's file has taken the place of all that this node had.
+    pub fn clear(&mut self) {
+        self.change(BTreeMap::clear);
+    }
+
+    /// Follows renames and drops. Says whether the set of tables has changed.
+    pub fn fit_to(&mut self, catalog: &Catalog) -> bool {
+        let is_gone = |id: &TableId| catalog.table_by_id(*id).is_none();
+        let has_changed = self.tables.keys().any(is_gone);
+        if has_changed || !self.is_saved {
+            self.change(|tables| {
+                if let Some(refusal) = tables.remove(&EVERY_TABLE) {
+                    tables.extend(catalog.tables.iter().map(|it| (it.id, refusal.clone())));
+                }
+                tables.retain(|id, _| !is_gone(id));
+            });
+        }
+        let named = self.tables.keys().filter_map(|id| catalog.table_by_id(*id));
+        self.names = named.map(|table| (table.id, table.name.clone())).collect();
+        has_changed
+    }
+
+    /// The change holds even if it cannot be saved. [`Self::fit_to`] then tries again.
+    fn change(&mut self, change: impl FnOnce(&mut BTreeMap<TableId, Refusal>)) {
+        let was_empty = self.is_empty() && self.is_saved;
+        change(&mut self.tables);
+        if !(was_empty && self.is_empty()) {
+            self.is_saved = write_checked(&self.path, &self.tables).is_ok();
+            refused::set(self.tables.keys().copied().collect());
+        }
+    }
+}
+
+impl Audit<'_> {
+    pub(super) fn refuse(&self, table: TableId, refusal: Refusal) -> Result<(), Error> {
+        let (catalog, shared) = (self.catalog()?, &self.run.shared);
+        let name = catalog.table_by_id(table).map_or("a table", |it| &it.name);
+        tracing::error!("rows of {name} differ from its peers', so this node refuses that table");
+        let mut refusals = shared.refusals.lock();
+        refusals.change(|tables| _ = tables.insert(table, refusal));
+        refusals.fit_to(&catalog);
+        drop(refusals);
+        shared.notify(Notice::Refusing);
+        self.run.on_writer(run::show_file)
+    }
+
+    pub(super) fn accept(&self, table: TableId) -> Result<(), Error> {
+        let (catalog, mut refusals) = (self.catalog()?, self.run.shared.refusals.lock());
+        refusals.fit_to(&catalog);
+        if let Some(name) = refusals.names.get(&table) {
+            tracing::info!("this node serves {name} again");
+        }
+        refusals.change(|tables| _ = tables.remove(&table));
+        drop(refusals);
+        self.run.on_writer(run::show_file)
+    }
+}

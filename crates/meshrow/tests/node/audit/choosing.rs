@@ -1,0 +1,125 @@
+//! What an operator's choice of a side replaces, and what it keeps.
+
+use std::process::{Command, Output};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use serde_json::json;
+
+use super::{ALL, MANY, WRONG, await_refusals, choose, damage, filled, start};
+use crate::catch_up::counter;
+use crate::harness::{BINARY, Http, StopOnDrop, TestFleet, eventually, numbers};
+
+fn run(node: &Http, args: &[&str]) -> Output {
+    Command::new(BINARY).args(args).args(["--url", &node.url]).output().unwrap()
+}
+
+#[test]
+fn a_wrong_choice_can_be_taken_back() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(0);
+    node.write("INSERT INTO items VALUES (1, 'it''s' || char(10) || 'right'), (2, 0.1)").ok();
+    fleet.converge();
+    let right = node.rows(ALL);
+    damage(&fleet, &[1, 2], &format!("{WRONG}; UPDATE items SET id = 3 WHERE id = 2"));
+    await_refusals(&fleet, &[0]);
+
+    let said = String::from_utf8(run(&node, &["choose", "n1", "items"]).stdout).unwrap();
+    assert!(said.starts_with("n0 replaced 3 rows") && said.ends_with("as n1 has it\n"), "{said}");
+    assert_eq!(node.rows(ALL), json!([[1, "wrong"], [3, 0.1]]));
+    let file = said.lines().next().unwrap().rsplit(' ').next().unwrap();
+    assert!(run(&node, &["exec", "--file", file]).status.success());
+    fleet.converge();
+    assert_eq!(fleet.n(2).rows(ALL), right);
+}
+
+#[test]
+fn a_choice_names_those_that_missed_it_and_changes_nothing_without_the_chosen_node() {
+    let fleet = filled(5, 1);
+    let node = fleet.n(0);
+    damage(&fleet, &[1, 2], WRONG);
+    await_refusals(&fleet, &[1, 2]);
+    fleet.kill("n2").unwrap();
+    node.post("/v1/members/n9/choose/items", "").refused(404, "not_found", "n9");
+    node.post("/v1/members/n0/choose/none", "").refused(404, "not_found", "no table none");
+    node.post("/v1/members/n2/choose/items", "").refused(503, "not_ready", "nothing was changed");
+
+    let output = run(&node, &["choose", "n0", "items"]);
+    assert!(!output.status.success());
+    assert!(String::from_utf8(output.stdout).unwrap().contains("n2 failed: it does not answer"));
+    // What it took is on its disk.
+    fleet.kill("n1").unwrap();
+    [1, 2].into_iter().for_each(|index| start(&fleet, index));
+    assert_eq!(fleet.n(1).rows(ALL), json!([[1, 1]]));
+    await_refusals(&fleet, &[2]);
+    assert_eq!(choose(&node, "n0")["complete"], true);
+    fleet.converge();
+}
+
+#[test]
+fn a_choice_replaces_every_wrong_row_of_a_large_table() {
+    let fleet = filled(3, MANY);
+    let extra = format!("{} INSERT INTO items SELECT -i, i FROM n", numbers(20_000));
+    let wrong = "UPDATE items SET value = 'shifted' WHERE id % 4000 = 0 OR id < 6000";
+    damage(&fleet, &[1], &format!("{wrong}; {extra}"));
+    await_refusals(&fleet, &[1]);
+    assert_eq!(choose(&fleet.n(0), "n2")["nodes"][0]["rows"], 20_000 + 5_999 + 99);
+    assert_eq!(fleet.n(0).get("/v1/verify").ok()["identical"], true);
+}
+
+#[test]
+fn a_chosen_row_still_wins_over_an_older_write() {
+    let fleet = filled(5, 1);
+    let (writer, damaged, apart) = (fleet.n(0), fleet.n(1), fleet.n(4));
+    writer.migrate("ALTER TABLE items ADD other").ok();
+    fleet.converge();
+    fleet.partition("n4").unwrap();
+    for (node, value) in [(&apart, "earlier"), (&writer, "later")] {
+        node.write(&format!("UPDATE items SET value = '{value}'")).ok();
+        node.write(&format!("INSERT INTO items VALUES (2, '{value}', 0)")).ok();
+    }
+    eventually("it has both rows", || damaged.count() == 2);
+    damage(&fleet, &[1], "DELETE FROM items");
+    damaged.rows_after(&writer.write("UPDATE items SET other = 1").token(), "SELECT 1");
+    await_refusals(&fleet, &[1]);
+    choose(&writer, "n0");
+    let token = apart.write("INSERT INTO items VALUES (3, 0, 0)").token();
+    fleet.heal().unwrap();
+    let rows = damaged.rows_after(&token, "SELECT value, other FROM items WHERE id < 3");
+    assert_eq!((rows, counter(&damaged, "rows_mended")), (json!([["later", 1], ["later", 1]]), 2));
+}
+
+#[test]
+fn rows_that_change_faster_than_they_can_be_compared_are_found_and_replaced() {
+    let fleet = TestFleet::up(3, 3);
+    let key = "PRIMARY KEY (id COLLATE NOCASE, n DESC)";
+    let ddl = format!("DROP TABLE items; CREATE TABLE items (id TEXT, n INT, value, a, b, {key})");
+    fleet.n(0).migrate(&ddl).ok();
+    let rows = "('x', 1, 'right', 0, 0), ('y', 1, 'right', 0, 0), ('z', 1, 'right', 0, 0)";
+    fleet.n(0).write(&format!("INSERT INTO items VALUES {rows}")).ok();
+    fleet.converge();
+    let stop = AtomicBool::new(false);
+    let [a, b] = std::thread::scope(|scope| {
+        let guard = StopOnDrop(&stop);
+        let writers = [(fleet.n(0), "a"), (fleet.n(2), "b")].map(|(node, column)| {
+            let (sql, stop) = (format!("UPDATE items SET {column} = {column} + 1"), &stop);
+            scope.spawn(move || {
+                (0..)
+                    .take_while(|_| !stop.load(Relaxed))
+                    .inspect(|_| drop(node.write(&sql).ok()))
+                    .count()
+            })
+        });
+        let wrong = "DELETE FROM items WHERE id = 'x'; UPDATE items SET id = 'Z' WHERE id = 'z';
+                     UPDATE items SET value = 'wrong' WHERE id = 'y'";
+        damage(&fleet, &[1], wrong);
+        await_refusals(&fleet, &[1]);
+        assert_eq!(choose(&fleet.n(0), "n0")["nodes"][0]["rows"], 3);
+        drop(guard);
+        writers.map(|writer| writer.join().unwrap())
+    });
+    fleet.converge();
+    assert_eq!(
+        fleet.n(1).rows(ALL),
+        json!(["x", "y", "z"].map(|id| json!([id, 1, "right", a, b])))
+    );
+}

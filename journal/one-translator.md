@@ -60,7 +60,7 @@ One special case remains. `\dt+` asks for sizes that the catalog cannot know. NU
 | `array_agg(k > 0.5)` gave NULL | The collation of `numeric` spread to our test for an empty list |
 | A key `(k, k)`, a column `ctid`, an index named like a key, `concat($1)` with no type | Errors |
 
-The test now fails when only PostgreSQL gives an error, with one exception: a bad value, where the node returned and changed no row. PostgreSQL computes some constants
+The test now fails when only PostgreSQL gives an error, with one exception that [has since gone](bugs/postgres_rejections_are_answered.md): a bad value, where the node returned and changed no row. PostgreSQL computes some constants
 while it plans. Which ones depends on each function's volatility and on dead branches, so a copy of that would fail statements that PostgreSQL answers. We did not build one.
 
 A second model then found more by hand, mostly in views, which SQLite still reads. We had guessed that resolving names in the translator covered them. It did not:

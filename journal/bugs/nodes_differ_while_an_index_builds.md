@@ -8,7 +8,7 @@
 
 **Fix.** A query, or a statement in an open transaction, that SQLite refuses for want of an index now waits for its own node's builds, within its timeout. A transaction builds its own new indexes once a statement names one. Another write, or a subscription, gets `overloaded`, which names the index.
 
-**Still open.** A query without `ORDER BY` meets rows in the new order on the nodes that have finished, and in the old order on the others. So `LIMIT`, `group_concat` and sums of floats can differ too.
+**Still open, as a delay.** No read waits for a build, so the cure is a faster one. Until it ends, a query without `ORDER BY` meets rows in the new order on the nodes that have finished, and in the old order on the others. So `LIMIT`, `group_concat` and sums of floats can differ too.
 
 ## A failed attempt
 

@@ -21,6 +21,4 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Wrong answer | During an upgrade, only upgraded nodes list one internal index in `sqlite_schema`. | |
 | Hang | After a flood, a node whose storage recovered behind a one-way link got no new rows until the heal. | [one-way links](lost_push_on_one_way_link_stalls_origin.md) |
 | Loss | In a fleet that mixed 0.4.0 and 0.5.0, with column changes beside large writes, all nodes came to agree on wrong rows. 0.4.0 alone gave wrong rows too, and neither 0.5.0 alone nor a mixed fleet without column changes did. So a bug of 0.4.0 is the suspect. | [that bug](added_column_beside_large_update_deletes_rows.md) |
-| Wrong answer | `SKIP LOCKED` and `NOWAIT` are accepted and ignored, so two workers are shown one row. | |
 | Wrong answer | A directory that returns as its old member, or a renamed node's old copy, may run a key again that the fleet has dropped. | [keys](rollback_as_new_member_forgets_keys.md) |
-| Wrong answer | A PostgreSQL write got `55000`, "another decree came first". The manual gives that code another meaning. | |

@@ -11,7 +11,7 @@ use crate::parameter::Parameter;
 use crate::schema::Schema;
 use crate::settings::{Dialect, Reading};
 use crate::sql::{self, Command, CursorCommand, Typer};
-use crate::translate::{Stop, translate};
+use crate::translate::{Assigned, Stop, translate};
 use crate::types::{Field, Type, in_sqlite};
 
 const EXPLAIN: [&str; 3] = ["EXPLAIN", "QUERY", "PLAN"];
@@ -34,6 +34,9 @@ pub(crate) struct Prepared {
     /// It takes the transaction's time after those.
     pub takes_time: bool,
     pub fields: Arc<[Field]>,
+    /// Expressions that a query of the catalog computes first.
+    pub references: Vec<String>,
+    pub assigned: Vec<Assigned>,
     /// The tables that it may read.
     pub reads: Vec<String>,
     /// The views that it may read.
@@ -85,6 +88,8 @@ impl Prepared {
             bound: 0,
             takes_time: false,
             fields: Arc::default(),
+            references: Vec::new(),
+            assigned: Vec::new(),
             reads: Vec::new(),
             views: Vec::new(),
             writes: None,
@@ -191,7 +196,8 @@ impl Prepared {
             self.made_for = schema.spelt_out.clone();
         }
         self.bound = translation.parameters.len();
-        self.parameters = translation.parameters;
+        (self.parameters, self.references) = (translation.parameters, translation.references);
+        self.assigned = translation.assigned;
         let unused = declared.iter().skip(self.bound);
         self.parameters.extend(unused.map(|&oid| Parameter::in_postgres(oid)));
         if explains {

@@ -659,22 +659,6 @@ fn every_aggregate_finds_distinct_values_by_the_columns_collation() {
 }
 
 #[test]
-fn known_issue_that_some_statements_which_fail_in_postgresql_are_answered() {
-    let (_cluster, mut client) = start();
-    let generated =
-        "CREATE TABLE g (k int PRIMARY KEY, n int, m int GENERATED ALWAYS AS (n * 2) STORED);
-        INSERT INTO g VALUES (1); INSERT INTO g VALUES (1, 2000000000) ON CONFLICT DO NOTHING";
-    for sql in [
-        "SELECT * FROM (SELECT 1 / 0) q WHERE false",
-        "SELECT '{a}'::varchar[] = '{a}'::text[]",
-        "CREATE INDEX i ON t ((10 / id)); INSERT INTO t (id) VALUES (0)",
-        generated,
-    ] {
-        client.simple(sql).unwrap_or_else(|it| panic!("{sql} now fails: {it:?}"));
-    }
-}
-
-#[test]
 fn a_type_that_is_stored_as_its_text_can_become_text() {
     check(&mut start().1, TO_TEXT);
 }

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
+use crate::differential::wire::Postgres;
 use crate::{Cluster, catch_up, text};
 
 const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/postgres/clients");
@@ -191,6 +192,22 @@ fn alembic_finds_no_difference_after_each_of_its_migrations() {
         let cluster = Cluster::empty(3, &[]);
         succeed("python3", &["with_alembic.py", &cluster.url("n1").replace("postgresql:", driver)]);
     }
+}
+
+#[test]
+#[ignore = "needs PostgreSQL, a JDK and pgJDBC"]
+fn jdbc_reads_the_same_rows_columns_and_keys_as_from_postgresql() {
+    let read = |url: &str| {
+        let (user, place) = url.trim_start_matches("postgresql://").split_once('@').unwrap();
+        let url = format!("jdbc:postgresql://{place}?user={user}");
+        succeed("java", &["-cp", "/usr/share/java/postgresql.jar", "WithJdbc.java", &url])
+    };
+    let free = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let (_server, cluster) = (Postgres::on_port(free.port()), Cluster::empty(1, &[]));
+    let (real, own) = (read(&format!("me@{free}/postgres")), read(&cluster.url("n0")));
+    assert!(real.contains(r#"config={"port": 80}"#) && real.contains("key_seq=2"), "{real}");
+    real.lines().zip(own.lines()).for_each(|(real, own)| assert_eq!(own, real));
+    assert_eq!(own, real);
 }
 
 #[tokio::test]

@@ -23,17 +23,76 @@ const CONSTANTS: Cases = &[
     ("INSERT INTO t (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET f = 1 / 0", "22012"),
     ("SELECT CASE WHEN 1 = 1 THEN 1 ELSE 1 / 0 END, coalesce(2, 1 / 0)", "1|2"),
     ("SELECT CASE WHEN 0 > 0 THEN 1 / 0 ELSE id END FROM t", "1"),
+    ("SELECT CASE 1 WHEN 2 THEN 1 / 0 ELSE id END FROM t", "1"),
+    ("CREATE VIEW w AS SELECT id FROM t; SELECT 1 / 0 FROM w WHERE id = 9", "22012"),
+    ("SELECT count(*) FROM t WHERE 1 = 0 AND 1 / 0 = id", "0"),
+    ("SELECT CASE WHEN 0 = 0 THEN id ELSE id + 1 / 0 END FROM t", "1"),
+    ("SELECT id FROM t WHERE 0 = 0 OR id > 1 / 0", "1"),
+    ("SELECT coalesce(2, id, 1 / 0), 1 / (sum(1) OVER () - 2) FROM t", "2|-1"),
+    ("SELECT CASE WHEN 0 = 1 THEN id ELSE id + 1 / 0 END FROM t WHERE id = 9", "22012"),
+    ("SELECT 1 FROM pg_class WHERE false AND oid = 'absent'::regclass", "42P01"),
+    ("SELECT (SELECT 1 / 0) WHERE false", "22012"),
+    ("SELECT split_part('a', ',', 0) WHERE false", "22023"),
+    ("SELECT ('x' || 'y')::int FROM t LIMIT 0", "22P02"),
+    ("CREATE TABLE s (k int PRIMARY KEY, n smallint); UPDATE s SET n = 40000", "22003"),
+    ("UPDATE t SET v = 'far too long' WHERE id = 9", "22001"),
+    ("INSERT INTO t (id, v) SELECT 2, 'far too long' WHERE false", "22001"),
+];
+
+/// PostgreSQL skips the failing constant in some of these, and the node cannot tell in which.
+const DOUBTFUL: Cases = &[
+    ("UPDATE t SET v = ARRAY['far too long'] WHERE id = 9", ""),
+    ("SELECT * FROM (SELECT 1 / 0) q WHERE false", "22012"),
+    ("SELECT EXISTS (SELECT FROM t WHERE id = 9 AND f = 1 / 0)", "22012"),
     ("SELECT CASE WHEN id = NULL THEN 1 / 0 ELSE id END FROM t", "1"),
     ("SELECT CASE WHEN id > 0 AND false THEN 1 / 0 ELSE id END FROM t", "1"),
-    ("SELECT CASE 1 WHEN 2 THEN 1 / 0 ELSE id END FROM t", "1"),
     ("SELECT CASE WHEN a = 1 THEN 1 ELSE 1 / 0 END FROM (SELECT 1 AS a) q", "1"),
     ("CREATE VIEW w AS SELECT 1 AS a; SELECT CASE WHEN a = 1 THEN 1 ELSE 1 / 0 END FROM w", "1"),
-    ("CREATE VIEW w AS SELECT id FROM t; SELECT 1 / 0 FROM w WHERE id = 9", "22012"),
     ("CREATE VIEW w AS SELECT 1 AS a; SELECT coalesce(a, 1 / 0) FROM w", "1"),
     ("CREATE VIEW w AS SELECT 1 AS a; SELECT a FROM w WHERE a = 1 OR 1 / 0 = 1", "1"),
-    ("SELECT count(*) FROM t WHERE 1 = 0 AND 1 / 0 = id", "0"),
     ("SELECT EXISTS (SELECT 1 / 0 FROM t)", "t"),
     ("WITH unused AS (SELECT 1 / 0) SELECT 60 * 60", "3600"),
+];
+
+/// Each has PostgreSQL's outcome. The node refuses it.
+const REFUSED: Cases = &[
+    ("SELECT '{a}'::varchar[] = '{a}'::text[]", "42883"),
+    ("SELECT ARRAY[v] @> ARRAY['abc '] FROM t", "42883"),
+    ("SELECT array_agg(v) IN (array_agg(word), NULL) FROM t", "42883"),
+    ("CREATE TABLE l (k int PRIMARY KEY, a varchar[], b text[]); SELECT a && b FROM l", "42883"),
+    ("SELECT date '2027-01-05' + 2147483647 WHERE false", "22008"),
+    ("CREATE INDEX i ON t ((10 / id)); INSERT INTO t (id) VALUES (0)", "22012"),
+    ("CREATE INDEX i ON t (id) WHERE id * id > 0; INSERT INTO t (id) VALUES (4000000000)", "22003"),
+    ("CREATE INDEX i ON t ((word::int))", "22P02"),
+];
+
+const ARRAYS: Cases = &[
+    ("SELECT ARRAY[v] = '{\"abc \"}', ARRAY[v]::text[] = ARRAY[word] FROM t", "t|t"),
+    (
+        "SELECT ARRAY[v] || v @> ARRAY['abc ']::varchar[], array_remove(ARRAY[v], 'x') = ARRAY[v] FROM t",
+        "t|t",
+    ),
+];
+
+const GENERATED: &str = "CREATE TABLE g (
+    k int PRIMARY KEY, n int, c int CHECK (c + 1 > 0), m int GENERATED ALWAYS AS (n * 2) STORED);
+    INSERT INTO g VALUES (1, 1)";
+
+const LEFT_OUT: Cases = &[
+    ("INSERT INTO g VALUES (1, 2000000000) ON CONFLICT DO NOTHING", "22003"),
+    ("INSERT INTO g VALUES (1, 1, 2147483647) ON CONFLICT (k) DO NOTHING", "22003"),
+    ("INSERT INTO g VALUES (1, 2000000000) ON CONFLICT (k) DO UPDATE SET n = 2", "22003"),
+    (
+        "INSERT INTO g VALUES (1, 2000000000) ON CONFLICT (k) DO UPDATE SET n = 2 WHERE false",
+        "22003",
+    ),
+    ("INSERT INTO g VALUES (1, 5), (2, 6), (2, 7) ON CONFLICT DO NOTHING RETURNING k, m", "2|12"),
+    ("INSERT INTO g VALUES (1, 5) ON CONFLICT DO NOTHING; SELECT m FROM g", "2"),
+    ("INSERT INTO g VALUES (1, 5) ON CONFLICT (k) DO UPDATE SET n = excluded.m RETURNING m", "20"),
+    (
+        "INSERT INTO g VALUES (1, 5) ON CONFLICT (k) DO UPDATE SET n = 0 WHERE g.c > 0; SELECT m FROM g",
+        "2",
+    ),
 ];
 
 #[test]
@@ -46,17 +105,32 @@ fn bad_arithmetic_on_constants_fails_though_no_row_needs_it() {
     check(&mut start().1, CONSTANTS);
 }
 
+#[test]
+fn what_may_fail_in_postgresql_and_would_not_here_is_refused() {
+    let (_cluster, mut client) = start();
+    for (sql, _) in DOUBTFUL.iter().chain(REFUSED) {
+        assert_eq!(client.simple(&format!("BEGIN; {sql}")).expect_err(sql).state, "0A000", "{sql}");
+        client.simple("ROLLBACK").unwrap();
+    }
+    check(&mut client, ARRAYS);
+}
+
+#[test]
+fn a_row_that_a_conflict_leaves_out_is_computed_all_the_same() {
+    let (_cluster, mut client) = start();
+    client.simple(GENERATED).unwrap();
+    check(&mut client, LEFT_OUT);
+}
+
+/// PostgreSQL skips that branch only if the parameter is NULL.
 #[tokio::test]
-async fn a_null_parameter_spares_the_arithmetic_in_its_branch_of_a_case() {
+async fn a_failing_constant_behind_a_parameter_is_refused() {
     let (_cluster, client) = crate::Cluster::start(1).await;
     client.batch_execute(SCHEMA).await.unwrap();
     for branch in ["WHEN id = $1", "WHEN NOT (id + $1 > 0)", "id + $1 WHEN id"] {
         let sql = format!("SELECT CASE {branch} THEN 1 / 0 ELSE id END FROM t");
-        let row = client.query_one(&sql, &[&None::<i64>]).await.expect(&sql);
-        assert_eq!(row.get::<_, i64>(0), 1, "{sql}");
+        assert_eq!(crate::state(client.query(&sql, &[&9_i64]).await), "0A000", "{sql}");
     }
-    let sql = "SELECT CASE WHEN id = $1 THEN 1 / 0 ELSE id END FROM t";
-    assert_eq!(crate::state(client.query(sql, &[&1_i64]).await.map(drop)), "22012");
 }
 
 #[test]
@@ -65,7 +139,10 @@ fn the_expected_rejections_are_those_of_postgresql() {
     let server = Postgres::start();
     let mut client = server.connect();
     client.simple(SCHEMA).unwrap();
-    [SPELLINGS, CONSTANTS].into_iter().for_each(|cases| check(&mut client, cases));
+    client.simple(GENERATED).unwrap();
+    [SPELLINGS, CONSTANTS, DOUBTFUL, REFUSED, ARRAYS, LEFT_OUT]
+        .into_iter()
+        .for_each(|cases| check(&mut client, cases));
 }
 
 #[test]

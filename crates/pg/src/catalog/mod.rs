@@ -27,6 +27,7 @@ use rusqlite::{Connection, types as sqlite};
 pub(crate) use self::definitions::{Definition, definition};
 pub(crate) use self::functions::functions_called;
 pub(crate) use self::objects::Objects;
+pub(crate) use self::types::ARRAY_INPUT;
 use crate::error::{Error, Result};
 use crate::schema::Schema;
 use crate::settings::Settings;
@@ -102,10 +103,10 @@ pub(crate) fn is_used_by(tokens: &[Token], schema: &Catalog) -> bool {
     tokens.iter().enumerate().any(is_catalogs)
 }
 
-/// Runs a translated query.
+/// Runs a translated query, once its `references` are found.
 pub(crate) fn query(
     context: &Arc<Context>,
-    sql: &str,
+    (references, sql): (&[String], &str),
     values: &[Value],
     deadline: Instant,
     cancel: Arc<AtomicBool>,
@@ -116,6 +117,9 @@ pub(crate) fn query(
     let mut conn = open(context, sql).map_err(refusal)?;
     let should_stop = move || cancel.load(Relaxed) || Instant::now() > deadline;
     conn.progress_handler(1000, Some(should_stop)).map_err(refusal)?;
+    for reference in references {
+        conn.query_row(&format!("SELECT {reference}"), [], |_| Ok(())).map_err(refusal)?;
+    }
     budget::confine(|| {
         budget::bounded(&conn, budget::STEPS_ALONE, sql.len(), || run(&conn, sql, values, sink))
     })?

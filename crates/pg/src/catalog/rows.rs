@@ -97,6 +97,14 @@ pub(super) fn fill(conn: &Connection, table: &str, context: &Context) -> Result<
             }
         }
         "pg_roles" => insert!(into, rolname: context.settings.user),
+        "pg_settings" => {
+            for (name, setting) in context.settings.listed() {
+                insert!(into, name: name, setting: setting);
+            }
+            for (name, setting) in &context.computed {
+                insert!(into, name: name, setting: setting);
+            }
+        }
         "pg_tablespace" => insert!(into, oid: 1663, spcname: "pg_default"),
         "pg_type" => types::listed().try_for_each(|it| type_and_array(&into, &it))?,
         _ => {}
@@ -158,10 +166,12 @@ fn type_and_array(into: &Target, it: &types::Listed) -> Result<()> {
         into, oid: it.oid, typname: it.short_name, typlen: size, typbyval: [1, 2, 4, 8].contains(&size),
         typcategory: types::category(it.kind), typispreferred: PREFERRED.contains(&it.short_name),
         typelem: it.kind.element().map_or(0, Type::oid), typarray: it.array_oid, typcollation: collation,
+        typinput: it.input_function(),
     );
     insert!(
         into, oid: it.array_oid, typname: format!("_{}", it.short_name), typlen: -1, typbyval: false,
         typcategory: "A", typispreferred: false, typelem: it.oid, typarray: 0, typcollation: collation,
+        typinput: types::ARRAY_INPUT,
     );
     Ok(())
 }

@@ -9,7 +9,7 @@ CREATE TABLE pg_type (
     typbyval bool, typtype "char" DEFAULT 'b', typcategory "char", typispreferred bool,
     typisdefined bool DEFAULT true, typdelim "char" DEFAULT ',', typrelid oid DEFAULT 0, typelem oid,
     typarray oid, typnotnull bool DEFAULT false, typbasetype oid DEFAULT 0, typtypmod int DEFAULT -1,
-    typndims int DEFAULT 0, typcollation oid, typdefault text, typacl text[]
+    typndims int DEFAULT 0, typcollation oid, typdefault text, typacl text[], typinput name
 ) WITH (oid = 1247);
 
 CREATE TABLE pg_class (
@@ -66,6 +66,7 @@ CREATE TABLE pg_roles (
 
 CREATE TABLE pg_collation (oid oid, collname name, collnamespace oid DEFAULT 11) WITH (oid = 3456);
 CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcdefault bool) WITH (oid = 2616);
+CREATE TABLE pg_settings (name text, setting text) WITH (oid = 12005);
 CREATE TABLE pg_tablespace (oid oid, spcname name) WITH (oid = 1213);
 
 -- These have no rows.

@@ -4,6 +4,7 @@ use crate::translate::MODIFIER_OFFSET;
 use crate::types::{CHAR_OID, Type, VARCHAR_ARRAY_OID, VARCHAR_OID, declared_as};
 
 const CHAR_ARRAY_OID: u32 = 1014;
+pub(crate) const ARRAY_INPUT: &str = "array_in";
 pub(super) const DEFAULT_COLLATION: u32 = 100;
 pub(super) const C_COLLATION: u32 = 950;
 
@@ -14,6 +15,17 @@ pub(super) struct Listed {
     pub short_name: &'static str,
     name: &'static str,
     pub kind: Type,
+}
+
+impl Listed {
+    /// The name of PostgreSQL's function that reads a value's text.
+    pub fn input_function(&self) -> String {
+        let kind = self.kind;
+        let is_apart = ["D", "T", "I"].contains(&category(kind))
+            || category(kind) == "U" && kind != Type::Bytes && kind != Type::Char
+            || kind == Type::Numeric;
+        format!("{}{}", self.short_name, if is_apart { "_in" } else { "in" })
+    }
 }
 
 pub(super) fn listed() -> impl Iterator<Item = Listed> {

@@ -254,11 +254,18 @@ impl Session {
             has_inspected: Default::default(),
         });
         values.extend(prepared.takes_time.then(|| meshrow_values::timestamp_of(self.time())));
-        let asked = context.clone();
+        let (asked, references) = (context.clone(), prepared.references.clone());
         let read =
             self.server.node.read_aside(self.settings.timeout, move |readers, deadline, cancel| {
                 let mut writer = RowWriter::new(layout, readers.spool());
-                catalog::query(&asked, &sql, &values, deadline, cancel, &mut writer)?;
+                catalog::query(
+                    &asked,
+                    (&references, &sql),
+                    &values,
+                    deadline,
+                    cancel,
+                    &mut writer,
+                )?;
                 Ok(writer)
             });
         let outcome = self.link.attend(read).await;

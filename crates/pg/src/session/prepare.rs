@@ -136,8 +136,12 @@ impl Session {
             let parameter = if is_guess { Parameter::Unknown } else { parameter };
             parameter.decode(text.as_bytes(), false, false, &prepared.reading.zone)
         };
-        let values =
-            lifted.values.iter().zip(&prepared.parameters).map(value).collect::<Result<_>>()?;
+        let values = lifted.values.iter().zip(&prepared.parameters).map(value);
+        let values = values.collect::<Result<Vec<_>>>()?;
+        // As a constant, such a value fails the statement even if that finds no row.
+        if !prepared.assigned.iter().all(|it| it.fits(&prepared.parameters, &values)) {
+            fail!(BAD_TEXT, "a value does not fit its column");
+        }
         Ok((prepared, values))
     }
 }

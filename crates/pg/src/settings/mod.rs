@@ -36,6 +36,7 @@ const FIXED: &[(&str, &str)] = &[
     ("is_superuser", "off"),
     ("default_table_access_method", "heap"),
     ("max_identifier_length", "63"),
+    ("max_index_keys", "32"),
 ];
 
 /// Drivers set these unasked. They are kept and shown, and only [`Reading`] and notices depend on any.
@@ -249,6 +250,19 @@ impl Settings {
         let others = ["application_name", "DateStyle", "IntervalStyle", "TimeZone"];
         let names = fixed.chain(others).chain(["default_transaction_read_only"]);
         names.filter_map(|name| Some((name.to_owned(), self.get(name).ok()?))).collect()
+    }
+
+    /// The rows of `pg_settings`, where a duration is a number of milliseconds.
+    pub fn listed(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let own = "default_transaction_isolation default_transaction_read_only statement_timeout \
+            idle_in_transaction_session_timeout meshrow.after meshrow.dialect meshrow.other_region \
+            meshrow.strict";
+        let names = FIXED.iter().chain(INERT).map(|(name, _)| *name).chain(own.split(' '));
+        names.filter_map(|name| {
+            let shown = self.get(name).ok()?;
+            let time = duration(&shown).filter(|_| name.ends_with("_timeout"));
+            Some((name, time.map_or(shown, |it| it.as_millis().to_string())))
+        })
     }
 
     pub fn get(&self, name: &str) -> Result<String> {

@@ -10,6 +10,7 @@ use sqlparser::ast::{AccessExpr, Expr, Query, Subscript};
 use super::casts::Context;
 use super::comparisons::check_comparable;
 use super::functions::signature;
+use super::padding::Padding;
 use super::term::{Kind, Origin, Term};
 use super::{Result, Translator, rejected, unsupported};
 use crate::error::state;
@@ -123,11 +124,14 @@ impl Translator<'_> {
             }
             None => self.unify(items),
         }?;
+        let padding = Padding::common(&items).of_array();
         let elements = items.into_iter().map(|it| self.as_element(it));
         let (texts, kinds): (Vec<_>, Vec<_>) = elements.collect::<Result<_>>()?;
         self.check_not_stored()?;
         match kinds.first().copied().or(cast) {
-            Some(kind) => Ok(array_from(&format!("json_array({})", texts.join(", ")), kind)),
+            Some(kind) => {
+                Ok(array_from(&format!("json_array({})", texts.join(", ")), kind).padded(padding))
+            }
             None => rejected("42P18", "cannot determine type of empty array"),
         }
     }
@@ -140,7 +144,8 @@ impl Translator<'_> {
             return rejected(state::SYNTAX, "subquery must return only one column");
         };
         let (text, kind) = self.as_element(column.term.clone())?;
-        Ok(array_from(&format!("(SELECT json_group_array({text}){})", select.tail), kind))
+        Ok(array_from(&format!("(SELECT json_group_array({text}){})", select.tail), kind)
+            .padded(column.term.padding.of_array()))
     }
 
     /// `call` writes an aggregate's call, with its clauses.
@@ -151,18 +156,23 @@ impl Translator<'_> {
         call: impl Fn(&str, &str) -> String,
     ) -> Result<Term> {
         let (text, kind) = self.as_element(value.clone())?;
+        let padding = value.padding.of_array();
         let text = if keeps_collation { value.sql } else { text };
         Ok(array_from(
             &format!("nullif({} COLLATE BINARY, '[]')", call("json_group_array", &text)),
             kind,
-        ))
+        )
+        .padded(padding))
     }
 
     /// `a[1]` or `t.a[1]`.
     pub(super) fn subscript(&mut self, root: &Expr, steps: &[AccessExpr]) -> Result<Term> {
         let Some((AccessExpr::Subscript(Subscript::Index { index }), names)) = steps.split_last()
         else {
-            return unsupported("a slice of an array, or a field of a value,");
+            return match root {
+                Expr::Nested(row) => super::sets::field(&self.term(row)?, steps),
+                _ => unsupported("a slice of an array, or a field of a value,"),
+            };
         };
         let name = |part: Option<&Expr>| match part {
             Some(Expr::Identifier(name)) => Ok(name.clone()),
@@ -202,6 +212,7 @@ impl Translator<'_> {
         if left.kind != right.kind && left.kind != Kind::Unknown && right.kind != Kind::Unknown {
             return unsupported(format_args!("{sign} of values whose types differ"));
         }
+        self.check_same_arrays(&left, &right)?;
         let mut sides = self.unify(vec![left, right])?;
         check_comparable(&sides[0])?;
         if sign == "<@" {
@@ -222,7 +233,7 @@ impl Translator<'_> {
         };
         let value = self.coerce(value, element)?;
         let (text, kind) = self.as_element(value)?;
-        Ok(array_from(&format!("json_array({text})"), kind))
+        Ok(array_from(&format!("json_array({text})"), kind).padded(other.padding))
     }
 
     /// `||` of two arrays, or of an array and an element.
@@ -236,7 +247,8 @@ impl Translator<'_> {
             "pg_json_chain(coalesce({}, 'null'), coalesce({}, 'null'))",
             left.sql, right.sql
         );
-        Ok(array_from(&both, sides[0].kind.known().expect("it has a list")))
+        Ok(array_from(&both, sides[0].kind.known().expect("it has a list"))
+            .padded(sides[0].padding))
     }
 
     /// Nothing, if this is no function of an array.
@@ -260,7 +272,10 @@ impl Translator<'_> {
                 let value = self.alone(value.clone(), array)?;
                 let (all, unwanted) = (self.list_of(array, false)?, self.list_of(&value, false)?);
                 let rest = format!("pg_json_without({}, {})", all.sql, unwanted.sql);
-                return Ok(Some(array_from(&rest, value.kind.known().expect("it has a list"))));
+                return Ok(Some(
+                    array_from(&rest, value.kind.known().expect("it has a list"))
+                        .padded(array.padding),
+                ));
             }
             _ => {}
         }

@@ -9,6 +9,7 @@ use sqlparser::ast::{CharacterLength, DataType};
 use super::padding::Padding;
 use super::term::{Kind, Origin, Term};
 use super::{Result, Translator, rejected, unsupported};
+use crate::catalog::ARRAY_INPUT;
 use crate::error::state;
 use crate::parameter::Parameter;
 use crate::types::{Type, declared_as, usual_spelling};
@@ -59,7 +60,7 @@ pub(super) fn context_of(from: Type, to: Type) -> Option<Context> {
 /// The type that `CASE`, `UNION` and their like give to a mix of these.
 pub(super) fn common_kind(kinds: impl IntoIterator<Item = Kind>) -> Result<Kind> {
     kinds.into_iter().try_fold(Kind::Unknown, |common, next| match (common, next) {
-        (Kind::Opaque, _) | (_, Kind::Opaque) => opaque(),
+        (Kind::Opaque | Kind::Numbered(_), _) | (_, Kind::Opaque | Kind::Numbered(_)) => opaque(),
         (Kind::Bits, Kind::Bits | Kind::Unknown) | (Kind::Unknown, Kind::Bits) => Ok(Kind::Bits),
         (Kind::Bits, _) | (_, Kind::Bits) => blob(),
         (Kind::Unknown, other) | (other, Kind::Unknown) => Ok(other),
@@ -107,6 +108,7 @@ impl Translator<'_> {
             }
             Kind::Unknown => self.settle(term),
             Kind::Bits => unsupported("a bit string"),
+            Kind::Numbered(_) => opaque(),
             Kind::Any | Kind::Opaque => Ok(as_sqlite_value(term)),
         }
     }
@@ -125,7 +127,7 @@ impl Translator<'_> {
         let term = term.without_spaces();
         let from = match (term.kind, &term.origin) {
             (Kind::Known(from), _) => from,
-            (Kind::Opaque, _) => return opaque(),
+            (Kind::Opaque | Kind::Numbered(_), _) => return opaque(),
             (Kind::Bits, _) if to == Type::Bytes => return blob(),
             (Kind::Bits, _) => return unsupported("a bit string"),
             (Kind::Unknown, &Origin::Parameter(at)) => match self.parameters[at] {
@@ -160,6 +162,8 @@ impl Translator<'_> {
             return rejected(state, format!("cannot use type {} as {}", from.name(), to.name()));
         }
         self.audit_cast(&term, from, to, context);
+        self.folding.printings +=
+            usize::from(to.is_text() && (from.is_time() || from.element().is_some()));
         if from.is_reference() && to.is_text() || from.is_text() && to.is_reference() {
             return self.look_up(&term, from, to);
         }
@@ -190,7 +194,9 @@ impl Translator<'_> {
     fn literal(&mut self, text: &str, kind: Type) -> Result<Term> {
         self.audit_literal(text, kind);
         if kind.is_reference() {
-            return self.look_up(&Term::constant(text.into(), Type::Text), Type::Text, kind);
+            let term = self.look_up(&Term::constant(text.into(), Type::Text), Type::Text, kind)?;
+            self.references.push(term.sql.clone());
+            return Ok(term);
         }
         if kind.is_time() && text.eq_ignore_ascii_case("now") {
             let now = self.now();
@@ -200,6 +206,7 @@ impl Translator<'_> {
     }
 
     pub(super) fn now(&mut self) -> Term {
+        self.counts.variables += 1;
         // SQLite searches a list for each parameter that comes after one with a higher number.
         if self.writes.is_some() && self.parameters.len() > MANY_PARAMETERS {
             return Term::new(format!("{}(6, 'now')", clock::FUNCTION), Type::Timestamptz);
@@ -209,6 +216,15 @@ impl Translator<'_> {
     }
 
     pub(super) fn cast(&mut self, term: Term, target: &DataType) -> Result<Term> {
+        // Drivers tell an array's type by this function.
+        if self.in_catalog
+            && target.to_string().eq_ignore_ascii_case("regproc")
+            && term
+                .text()
+                .is_some_and(|it| it.strip_prefix("pg_catalog.").unwrap_or(it) == ARRAY_INPUT)
+        {
+            return Ok(Term::constant(ARRAY_INPUT.into(), Type::Name));
+        }
         if let Some(length) = char_length(target).filter(|_| !self.is_stored) {
             let text = self.convert(term, Type::Text, Context::Explicit)?.sql;
             let sql = format!("substr({text} || '{:length$}', 1, {length})", "");

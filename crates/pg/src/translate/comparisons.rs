@@ -45,7 +45,7 @@ pub(super) fn check_comparable(term: &Term) -> Result<()> {
         {
             Ok(())
         }
-        Kind::Opaque | Kind::Known(Type::Array(_)) => super::casts::opaque(),
+        Kind::Opaque | Kind::Numbered(_) | Kind::Known(Type::Array(_)) => super::casts::opaque(),
         _ => Ok(()),
     }
 }
@@ -57,6 +57,7 @@ fn check_for(sign: &str) -> fn(&Term) -> Result<()> {
 impl Translator<'_> {
     /// Brings two operands to the type in which they are compared.
     pub(super) fn pair(&mut self, left: Term, sign: &str, right: Term) -> Result<(Term, Term)> {
+        self.check_same_arrays(&left, &right)?;
         let right = untyped::beside(&left, right);
         let left = untyped::beside(&right, left);
         let paddings = (left.padding, right.padding);
@@ -155,6 +156,7 @@ impl Translator<'_> {
     }
 
     fn is_in_list(&mut self, subject: Term, mut items: Vec<Term>) -> Result<Term> {
+        items.iter().try_for_each(|item| self.check_same_arrays(&subject, item))?;
         // PostgreSQL may then read the subject as another type for each item.
         let is_mixed = items.iter().any(|item| item.kind != items[0].kind)
             && !matches!(common_kind(items.iter().map(|it| it.kind)), Ok(Kind::Known(Type::Text)));
@@ -262,7 +264,8 @@ impl Translator<'_> {
         let subject = self.term(subject)?;
         let is_given = match array {
             Expr::Value(value) if let ast::Value::Placeholder(name) = &value.value => {
-                !matches!(self.parameters[self.parameter_index(name)?], Parameter::Exact(..))
+                let at = self.parameter_index(name)?;
+                !matches!(self.parameters[at], Parameter::Exact(..))
             }
             _ => matches!(array, Expr::Array(_) | Expr::Value(_)),
         };

@@ -10,6 +10,7 @@ use sqlparser::ast::Expr;
 use super::comparisons::check_comparable;
 use super::expressions::bare;
 use super::functions::arguments_of;
+use super::mends::calls;
 use super::scope::{Column, Scope};
 use super::sources::{marked, marked_kind, needs_mark, stored};
 use super::stored::Audit;
@@ -23,6 +24,8 @@ use crate::types::Type;
 
 /// How a default of `now()` is stored. Its case lets the catalog show it as it was written, which tools compare.
 pub(crate) const STORED_NOW: &str = "current_timestamp";
+
+const MAY_FAIL: [&str; 3] = ["pg_arithmetic", "pg_cast", "pg_cast_any"];
 
 /// The columns that those expressions can name.
 pub(crate) struct Definitions<'a> {
@@ -103,14 +106,18 @@ impl<'a> Definitions<'a> {
         }
     }
 
-    /// An index changes no answer, so it need only be one that PostgreSQL may take.
+    /// An index changes no answer, so it need only be one that PostgreSQL may take. But there a row is
+    /// refused if its entry cannot be computed, and SQLite would index it.
     pub fn check_indexed(&self, expression: &[Token]) -> Result<()> {
         let mut translator = self.translator();
         translator.scopes.push(self.scope());
         match parser::with_expression(self.source, expression, |expr| {
-            check_comparable(&translator.term(expr)?)
+            translator.term(expr).and_then(|term| check_comparable(&term).map(|()| term.sql))
         }) {
             Err(Stop::NotPostgres(error)) => Err(error),
+            Ok(sql) if calls(&sql).iter().any(|it| MAY_FAIL.contains(it)) => Err(
+                Error::unsupported("an index on arithmetic or a cast, which may fail for a row,"),
+            ),
             _ => Ok(()),
         }
     }

@@ -50,10 +50,10 @@ impl Translator<'_> {
         let (depth, queries) = (self.scopes.len(), self.counts.queries);
         let uses = self.scopes.last().map_or(0, |it| it.uses.count());
         let operands = self.operand_count();
-        let first = self.folding.begin_term();
+        let mark = self.mark();
         let term = check_grouping(expr).and_then(|()| deeper(|| self.any_term(expr)));
-        self.folding.end_term(first, expr, term.as_ref().ok());
         let term = term.or_else(|stop| self.pass_over(stop, depth))?;
+        self.note_constant(mark, &term.sql);
         self.audit_mends(expr, &term, operands);
         if let Some(scope) = self.scopes.last_mut() {
             scope.uses.note_expression(
@@ -170,9 +170,14 @@ impl Translator<'_> {
                 Ok(negate(self.like(text, pattern, escape_char.as_deref(), folds)?, *negated))
             }
             Expr::BinaryOp { left, op, right } => match symbol(op) {
-                Some(word @ ("AND" | "OR")) => {
-                    truth(format!("({} {word} {})", self.condition(left)?, self.condition(right)?))
-                }
+                Some(word @ ("AND" | "OR")) => self.guarded(|it| {
+                    let (mark, left) = (it.mark(), it.condition(left)?);
+                    let test = if word == "AND" { "IS NOT 0" } else { "IS NOT 1" };
+                    it.guard(it.is_constant_since(mark), &left, test);
+                    let (mark, right) = (it.mark(), it.condition(right)?);
+                    it.folding.may_decide |= it.is_constant_since(mark);
+                    truth(format!("({left} {word} {right})"))
+                }),
                 Some(sign @ ("=" | "<>" | "<" | "<=" | ">" | ">=")) => {
                     self.comparison(left, sign, right)
                 }
@@ -191,10 +196,11 @@ impl Translator<'_> {
                 self.signed(term, *op == UnaryOperator::Minus)
             }
             Expr::Case { operand, conditions, else_result, case_token: _, end_token: _ } => {
-                self.case(operand.as_deref(), conditions, else_result.as_deref())
+                self.guarded(|it| it.case(operand.as_deref(), conditions, else_result.as_deref()))
             }
             Expr::Exists { subquery, negated } => {
-                let sql = format!("(EXISTS ({}))", self.query(subquery)?.render());
+                let sql =
+                    format!("(EXISTS ({}))", self.optional(|it| it.query(subquery))?.render());
                 Ok(negate(Term::new(sql, Type::Bool), *negated))
             }
             Expr::Subquery(query) => self.scalar_subquery(query),
@@ -267,7 +273,8 @@ impl Translator<'_> {
         }
     }
 
-    pub(super) fn parameter_index(&self, name: &str) -> Result<usize> {
+    pub(super) fn parameter_index(&mut self, name: &str) -> Result<usize> {
+        self.counts.variables += 1;
         let number = name.strip_prefix('$').and_then(|digits| digits.parse::<usize>().ok());
         match number.filter(|number| (1..=self.parameters.len()).contains(number)) {
             Some(number) => Ok(number - 1),
@@ -301,22 +308,30 @@ impl Translator<'_> {
         arms: &[CaseWhen],
         rest: Option<&Expr>,
     ) -> Result<Term> {
-        let random_values = self.counts.random_values;
+        let (random_values, mark) = (self.counts.random_values, self.mark());
         let subject = subject.map(|it| self.term(it).and_then(|it| self.settle(it))).transpose()?;
+        let has_constant_subject = self.is_constant_since(mark);
         if random_values != self.counts.random_values {
             return unsupported("a random value between CASE and WHEN");
         }
         let (mut tests, mut results) = (Vec::new(), Vec::new());
         for CaseWhen { condition, result } in arms {
-            tests.push(match &subject {
+            let mark = self.mark();
+            let test = match &subject {
                 Some(subject) => {
                     let value = self.term(condition)?;
                     self.charge(subject.sql.len())?;
                     self.compare(subject.clone(), "=", value)?.sql
                 }
                 None => self.condition(condition)?,
-            });
-            results.push(self.term(result)?);
+            };
+            let is_constant = has_constant_subject && self.is_constant_since(mark);
+            results.push(self.guarded(|it| {
+                it.guard(is_constant, &test, "IS 1");
+                it.term(result)
+            })?);
+            self.guard(is_constant, &test, "IS NOT 1");
+            tests.push(test);
         }
         // PostgreSQL looks at the type after `ELSE` first.
         let rest = self.terms(rest)?;
@@ -368,6 +383,7 @@ impl Translator<'_> {
             Expr::Array(_) => Some("array".to_owned()),
             Expr::CompoundFieldAccess { root, access_chain } => match &access_chain[..] {
                 [.., ast::AccessExpr::Dot(name), _] => self.own_label(name),
+                [ast::AccessExpr::Dot(name)] => self.own_label(name),
                 _ => self.own_label(root),
             },
             Expr::Subquery(_) => Some(self.subquery_label.clone()),

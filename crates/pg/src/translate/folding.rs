@@ -1,136 +1,123 @@
-//! Finds the arithmetic on constants that PostgreSQL does as it plans a statement.
+//! Finds the expressions on constants, which PostgreSQL computes as it plans a statement.
 //!
-//! An error there fails the statement, even if no row needs the value. PostgreSQL skips what follows
-//! a condition that turns out to be constant, and the unused parts of a subquery. So this leaves out
-//! whatever it cannot be sure of.
+//! An error there fails the statement, even if no row needs the value. PostgreSQL skips what a constant
+//! condition rules out, and so does this. It skips more, such as a subquery's unused results. Where it
+//! might, a constant that fails gets a refusal in place of its own error.
 
-use sqlparser::ast::{BinaryOperator, Expr};
-
-use super::term::{Origin, Term};
-use super::unqualified;
-use crate::types::Type;
-
-const ARITHMETIC: &[&str] = &["abs", "exp", "ln", "log", "mod", "power", "sqrt"];
+use super::{MAX_COLUMNS, Result, Stop, Translator, unsupported};
+use crate::error::state;
+use crate::schema::Schema;
 
 #[derive(Default)]
 pub(super) struct Folding {
-    /// Those that have been translated, of the expressions that are still open.
-    operands: Vec<Operand>,
-    /// How many expressions are open.
-    depth: usize,
-    /// The next query is the statement itself.
-    pub expects_query: bool,
-    /// A column may come from a subquery or a view, and so be a constant.
-    pub has_subquery: bool,
-    /// In SQLite's dialect.
-    pub constants: Vec<String>,
+    constants: Vec<Constant>,
+    /// What must hold for the expression that is being read to be needed. `None` depends on the rows.
+    guards: Vec<Option<String>>,
+    /// How many of the queries around it may have results that are not used.
+    pub optional: usize,
+    /// Planning may make a constant of a guard, through a NULL, a parameter or a subquery's column.
+    pub may_decide: bool,
+    /// How many times and arrays have become text. PostgreSQL leaves that until a row needs it.
+    pub printings: usize,
 }
 
-struct Operand {
-    fate: Fate,
-    /// PostgreSQL plans with the parameters' values, and one that is NULL can make all of it so.
-    has_parameter: bool,
-    constants: Vec<String>,
+struct Constant {
+    /// In SQLite's dialect, with the guards that are constants.
+    sql: String,
+    is_optional: bool,
+    is_guarded: bool,
 }
 
-/// What planning makes of an expression.
-#[derive(Clone, Copy, PartialEq)]
-enum Fate {
-    /// A number that is not NULL.
-    Number,
-    /// Any other constant that is not NULL, or a parameter.
-    Literal,
-    Variable,
-    Unknown,
+/// How many constants, and how many values that are none, had been met at some point.
+#[derive(Clone, Copy)]
+pub(super) struct Mark {
+    constants: usize,
+    variables: usize,
+    printings: usize,
 }
 
 impl Folding {
-    /// Gives what [`end_query`](Self::end_query) needs.
-    pub fn begin_query(&mut self) -> Option<(usize, usize)> {
-        let is_nested = !std::mem::take(&mut self.expects_query);
-        self.has_subquery |= is_nested;
-        is_nested.then_some((self.operands.len(), self.constants.len()))
+    /// Forgets those that the statement is sure to compute as it runs.
+    pub fn forget_needed_since(&mut self, mark: Mark) {
+        let later = self.constants.split_off(mark.constants);
+        self.constants.extend(later.into_iter().filter(|it| it.is_optional || it.is_guarded));
     }
 
-    pub fn end_query(&mut self, before: Option<(usize, usize)>) {
-        if let Some((operands, constants)) = before {
-            self.operands.truncate(operands);
-            self.constants.truncate(constants);
+    pub fn check(&self, schema: &Schema) -> Result<()> {
+        let is_sure = |it: &&Constant| !(it.is_optional || it.is_guarded && self.may_decide);
+        let failure = |all: Vec<&Constant>| {
+            all.chunks(MAX_COLUMNS).find_map(|some| {
+                let list = Vec::from_iter(some.iter().map(|it| &*it.sql)).join(", ");
+                let failure = schema.compute(&format!("SELECT {list}")).err();
+                failure.filter(|it| it.state.starts_with("22") || it.state == state::NOT_SUPPORTED)
+            })
+        };
+        let (sure, others) = self.constants.iter().partition(is_sure);
+        failure(sure).map_or(Ok(()), |error| Err(Stop::Refused(error)))?;
+        failure(others).map_or(Ok(()), |error| {
+            unsupported(format_args!("a constant that fails ({}) in this place", error.message))
+        })
+    }
+}
+
+impl Translator<'_> {
+    pub(super) fn mark(&self) -> Mark {
+        let counts = self.counts;
+        let variables = counts.variables + counts.queries + counts.random_values;
+        Mark {
+            constants: self.folding.constants.len(),
+            variables,
+            printings: self.folding.printings,
         }
     }
 
-    /// Gives the place of its first operand.
-    pub fn begin_term(&mut self) -> usize {
-        self.depth += 1;
-        self.operands.len()
-    }
-
-    pub fn end_term(&mut self, first: usize, expr: &Expr, term: Option<&Term>) {
-        self.depth -= 1;
-        let operands = self.operands.split_off(first);
-        let column = if self.has_subquery { Fate::Unknown } else { Fate::Variable };
-        let Some(whole) = term.map(|term| Operand::of(expr, term, operands, column)) else {
+    /// `sql` is the translation of what has been read since `mark`.
+    pub(super) fn note_constant(&mut self, mark: Mark, sql: &str) {
+        self.folding.may_decide |= sql == "NULL";
+        // Only the translation's own functions fail.
+        if !self.is_constant_since(mark) || !sql.contains("pg_") {
             return;
+        }
+        let Folding { constants, guards, optional, printings, .. } = &mut self.folding;
+        let known = Vec::from_iter(guards.iter().flatten().map(String::as_str)).join(" AND ");
+        let sql = match known.is_empty() {
+            true => sql.to_owned(),
+            false => format!("iif({known}, {sql}, NULL)"),
         };
-        match self.depth {
-            0 => self.constants.extend(whole.constants),
-            _ => self.operands.push(whole),
-        }
+        constants.truncate(mark.constants);
+        let is_guarded = guards.contains(&None);
+        constants.push(Constant {
+            sql,
+            is_optional: *optional > 0 || *printings > mark.printings,
+            is_guarded,
+        });
     }
-}
 
-impl Operand {
-    /// `column` is the fate of any column.
-    fn of(expr: &Expr, term: &Term, mut operands: Vec<Self>, column: Fate) -> Self {
-        let is_number = term.kind.known().is_some_and(Type::is_number);
-        let count = |fate| operands.iter().filter(|it| it.fate == fate).count();
-        let is_operation = is_operation(expr, operands.len());
-        let has_parameter = matches!(term.origin, Origin::Parameter(_))
-            || operands.iter().any(|it| it.has_parameter);
-        let fate = match term.origin {
-            Origin::Constant(_) if !term.not_null => Fate::Unknown,
-            Origin::Constant(_) if is_number => Fate::Number,
-            Origin::Constant(_) | Origin::Parameter(_) => Fate::Literal,
-            _ if matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) => column,
-            _ if !is_operation || count(Fate::Unknown) > 0 => Fate::Unknown,
-            _ if count(Fate::Variable) > 0 => Fate::Variable,
-            _ if is_number && count(Fate::Number) == operands.len() => {
-                return Self {
-                    fate: Fate::Number,
-                    has_parameter,
-                    constants: vec![term.sql.clone()],
-                };
-            }
-            _ => Fate::Unknown,
-        };
-        if !is_operation {
-            operands.truncate(surely_planned(expr, &operands));
-        }
-        let constants = operands.into_iter().flat_map(|it| it.constants).collect();
-        Self { fate, has_parameter, constants }
+    /// Runs `work`, whose [guards](Self::guard) end with it.
+    pub(super) fn guarded<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let count = self.folding.guards.len();
+        let result = work(self);
+        self.folding.guards.truncate(count);
+        result
     }
-}
 
-/// Whether it needs each of its operands, and nothing else.
-fn is_operation(expr: &Expr, operands: usize) -> bool {
-    match expr {
-        Expr::Nested(_) | Expr::Cast { .. } | Expr::UnaryOp { .. } => operands == 1,
-        Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } => false,
-        Expr::BinaryOp { .. } => operands == 2,
-        Expr::Function(call) => {
-            unqualified(&call.name, "pg_catalog").is_ok_and(|it| ARITHMETIC.contains(&&*it))
-        }
-        _ => false,
+    /// Whether all that has been read since `mark` is constant.
+    pub(super) fn is_constant_since(&self, mark: Mark) -> bool {
+        self.mark().variables == mark.variables
     }
-}
 
-/// How many of the operands come before any that a constant could make needless.
-fn surely_planned(expr: &Expr, operands: &[Operand]) -> usize {
-    // Every other operand of such a `CASE` is a result, which decides nothing.
-    let step = if matches!(expr, Expr::Case { operand: None, .. }) { 2 } else { 1 };
-    let mut deciding = operands.iter().enumerate().step_by(step);
-    // Only in a `CASE` does a NULL make anything needless.
-    let is_case = matches!(expr, Expr::Case { .. });
-    let may_decide = |it: &Operand| it.fate != Fate::Variable || is_case && it.has_parameter;
-    deciding.find(|(_, it)| may_decide(it)).map_or(operands.len(), |(at, _)| at + 1)
+    /// What is read from now on is needed only if `sql` passes `test`, such as `IS NULL`.
+    pub(super) fn guard(&mut self, is_constant: bool, sql: &str, test: &str) {
+        self.folding.may_decide |= is_constant;
+        self.folding.guards.push(is_constant.then(|| format!("({sql}) {test}")));
+    }
+
+    /// Runs `work` on a query whose results PostgreSQL may leave out.
+    pub(super) fn optional<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        self.folding.optional += 1;
+        let result = work(self);
+        self.folding.optional -= 1;
+        self.folding.may_decide = true;
+        result
+    }
 }

@@ -91,7 +91,7 @@ pub(super) fn fits(term: &Term, wanted: Type) -> bool {
         Kind::Known(own) => context_of(own, wanted) == Some(Context::Operand),
         Kind::Unknown => true,
         Kind::Any => wanted == Text,
-        Kind::Opaque | Kind::Bits => false,
+        Kind::Opaque | Kind::Bits | Kind::Numbered(_) => false,
     }
 }
 
@@ -128,8 +128,21 @@ impl Translator<'_> {
         {
             return self.shown_size(size);
         }
-        let arguments = arguments.map(|arguments| self.terms(arguments)).transpose()?;
+        let last = arguments.as_ref().map_or(0, Vec::len);
+        let argument = |own: &mut Self, (expr, number)| -> Result<Term> {
+            let (mark, term) = (own.mark(), own.term(expr)?);
+            if name == "coalesce" && number < last {
+                own.guard(own.is_constant_since(mark), &term.sql, "IS NULL");
+            }
+            Ok(term)
+        };
+        let arguments = self.guarded(|own| {
+            arguments
+                .map(|all| all.into_iter().zip(1..).map(|it| argument(own, it)).collect())
+                .transpose()
+        })?;
         if super::aggregates::is_listed(&name) || self.is_rarer_window(&name) {
+            self.counts.variables += 1;
             let term = self.aggregate(&name, function, arguments)?;
             let after = uses(self);
             if let Some(scope) = self.scopes.last_mut().filter(|_| function.over.is_none()) {

@@ -47,6 +47,7 @@ use self::folding::Folding;
 use self::scope::{Scope, WithQuery};
 use self::stored::{Audit, ViewKinds};
 pub(crate) use self::stored::{difference_in_query, view_reading};
+pub(crate) use self::targets::Assigned;
 use self::term::{Kind, Term};
 pub(crate) use self::views::{needs_translation, query_of};
 pub(crate) use self::{
@@ -80,6 +81,9 @@ pub(crate) struct Translation {
     pub takes_time: bool,
     /// A `*` has become a list of columns.
     pub has_wildcard: bool,
+    /// Its constants such as `'t'::regclass`, which must name something even if no row needs them.
+    pub references: Vec<String>,
+    pub assigned: Vec<Assigned>,
 }
 
 /// Why there is no translation.
@@ -131,6 +135,8 @@ struct Translator<'a> {
     /// It has converted a value in the session's time zone.
     heeds_zone: bool,
     parameters: Vec<Parameter>,
+    /// The OIDs that the client gave them.
+    declared: &'a [u32],
     /// The names in view, the innermost last.
     scopes: Vec<Scope>,
     with_queries: Vec<WithQuery>,
@@ -140,6 +146,8 @@ struct Translator<'a> {
     writes: Option<String>,
     takes_time: bool,
     has_wildcard: bool,
+    references: Vec<String>,
+    assigned: Vec<Assigned>,
     /// The name of the column of the last subquery that was used as a value.
     subquery_label: String,
     array_uses: ArrayUses,
@@ -165,6 +173,8 @@ struct Counts {
     aggregates: usize,
     random_values: usize,
     queries: usize,
+    /// Columns, parameters, aggregates, windows and the time.
+    variables: usize,
     bytes: usize,
 }
 
@@ -180,23 +190,37 @@ pub(crate) fn translate(
     let count = tokens.iter().filter_map(parameter_number).max().unwrap_or(0);
     let parameter = |at| Parameter::in_postgres(declared.get(at).copied().unwrap_or(0));
     let mut translator = Translator::new(source, schema, reading);
-    translator.in_catalog = in_catalog;
+    (translator.in_catalog, translator.declared) = (in_catalog, declared);
     translator.parameters = (0..count).map(parameter).collect();
-    translator.folding.has_subquery = !schema.catalog.named_in(tokens).1.is_empty();
+    translator.folding.may_decide = count > 0 || !schema.catalog.named_in(tokens).1.is_empty();
     let (sql, fields) = parser::with_statement(source, tokens, |statement, more_rows| {
         translator.more_rows = more_rows;
         translator.statement(statement)
     })?;
     translator.array_uses.settle(&mut translator.parameters)?;
-    let Translator { parameters, writes, takes_time, has_wildcard, folding, .. } = translator;
-    if !folding.constants.is_empty() && !in_catalog {
-        for some in folding.constants.chunks(MAX_COLUMNS) {
-            let failure = schema.compute(&format!("SELECT {}", some.join(", "))).err();
-            let bad_value = failure.filter(|it| it.state.starts_with("22"));
-            bad_value.map_or(Ok(()), |error| Err(Stop::Refused(error)))?;
-        }
+    let Translator {
+        parameters,
+        writes,
+        takes_time,
+        has_wildcard,
+        references,
+        assigned,
+        folding,
+        ..
+    } = translator;
+    if !in_catalog {
+        folding.check(schema)?;
     }
-    Ok(Translation { sql, parameters, fields, writes, takes_time, has_wildcard })
+    Ok(Translation {
+        sql,
+        parameters,
+        fields,
+        writes,
+        takes_time,
+        has_wildcard,
+        references,
+        assigned,
+    })
 }
 
 impl<'a> Translator<'a> {
@@ -207,6 +231,7 @@ impl<'a> Translator<'a> {
             session: reading,
             heeds_zone: false,
             parameters: Vec::new(),
+            declared: &[],
             scopes: Vec::new(),
             with_queries: Vec::new(),
             more_rows: Vec::new(),
@@ -214,6 +239,8 @@ impl<'a> Translator<'a> {
             writes: None,
             takes_time: false,
             has_wildcard: false,
+            references: Vec::new(),
+            assigned: Vec::new(),
             subquery_label: String::new(),
             array_uses: ArrayUses::default(),
             is_filter: false,
@@ -250,7 +277,6 @@ impl<'a> Translator<'a> {
                     self.statement(write).map(|(sql, fields)| (with + &sql, fields))
                 }
                 None => {
-                    self.folding.expects_query = true;
                     let mut select = self.query(query)?;
                     let (list, fields) = self.results(std::mem::take(&mut select.columns))?;
                     Ok((select.around(&list), fields))
@@ -272,6 +298,7 @@ impl<'a> Translator<'a> {
             let Reading { prints_times, prints_intervals, prints_floats, .. } = *self.reading;
             refuse_any(&[
                 (term.kind == Kind::Bits, "a bit string"),
+                (matches!(term.kind, Kind::Numbered(_)), "a whole row of _pg_expandarray"),
                 (kind.is_some_and(Type::is_time) && !prints_times, "a DateStyle other than ISO"),
                 (kind == Some(Type::Interval) && !prints_intervals, "this IntervalStyle"),
                 (kind.is_some_and(Type::is_float) && !prints_floats, "extra_float_digits below 1"),

@@ -3,9 +3,9 @@
 use meshrow_schema::TypeName;
 
 use super::term::{Kind, Origin, Term};
-use super::{Result, Translator};
+use super::{Result, Translator, unsupported};
 use crate::parameter::Parameter;
-use crate::types::{CHAR_OID, Type};
+use crate::types::{CHAR_OID, Type, VARCHAR_ARRAY_OID, in_sqlite};
 
 /// Which of PostgreSQL's types a text has.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -18,6 +18,8 @@ pub(super) enum Padding {
     Fixed(i64),
     /// A `char` of no fixed length. The spaces at its end are shown, and otherwise do not count.
     Loose,
+    /// `varchar[]`, which has no operator with a `text[]`.
+    Varchars,
 }
 
 impl Padding {
@@ -25,6 +27,7 @@ impl Padding {
         let TypeName { name, sizes } = TypeName::parse(declared);
         let is_fixed = (name.starts_with("char") || name == "bpchar") && !name.contains("varying");
         match sizes[..] {
+            _ if name.contains('[') && name.contains("var") => Self::Varchars,
             _ if !name.contains("char") || name.contains('[') => Self::None,
             [length] if is_fixed => Self::Fixed(length),
             [length] => Self::Varying(Some(length)),
@@ -63,7 +66,16 @@ impl Padding {
     }
 
     pub fn of_parameter(parameter: Parameter) -> Self {
-        if parameter == Parameter::Exact(Type::Text, CHAR_OID) { Self::Loose } else { Self::None }
+        match parameter.oid() {
+            CHAR_OID if matches!(parameter, Parameter::Exact(..)) => Self::Loose,
+            VARCHAR_ARRAY_OID => Self::Varchars,
+            _ => Self::None,
+        }
+    }
+
+    /// That of an array of such values.
+    pub fn of_array(self) -> Self {
+        if matches!(self, Self::Varying(_)) { Self::Varchars } else { Self::None }
     }
 }
 
@@ -89,6 +101,21 @@ impl Term {
 }
 
 impl Translator<'_> {
+    /// Refuses to compare a `varchar[]` with a `text[]`. A parameter that has no type takes either.
+    pub(super) fn check_same_arrays(&self, one: &Term, other: &Term) -> Result<()> {
+        let is_typed = |it: &Term| {
+            let is_open = |at| self.declared.get(at).is_none_or(|&oid| in_sqlite(oid).is_none());
+            it.is(Type::Array(&Type::Text))
+                && !matches!(it.origin, Origin::Parameter(at) if is_open(at))
+        };
+        match is_typed(one) && is_typed(other) && one.padding != other.padding {
+            true => unsupported(
+                "comparing a varchar[] with a text[], without a cast of one to the other,",
+            ),
+            false => Ok(()),
+        }
+    }
+
     /// Makes `term` one of the values of a choice that has this kind and padding.
     pub(super) fn as_choice(&mut self, term: Term, kind: Kind, padding: Padding) -> Result<Term> {
         let may_end_in_space = match term.text() {

@@ -125,7 +125,6 @@ impl Translator<'_> {
     pub(super) fn query(&mut self, query: &Query) -> Result<Select> {
         clauses::check_query(query)?;
         self.counts.queries += 1;
-        let constants = self.folding.begin_query();
         let (known, aggregates) = (self.with_queries.len(), self.counts.aggregates);
         let with = self.with(query.with.as_ref())?;
         let keys = match query.order_by.as_ref().map(|order| &order.kind) {
@@ -157,7 +156,6 @@ impl Translator<'_> {
         select.head.insert_str(0, &with);
         self.with_queries.truncate(known);
         self.counts.aggregates = aggregates;
-        self.folding.end_query(constants);
         self.charge(select.head.len() + select.tail.len()).map(|()| select)
     }
 
@@ -255,7 +253,7 @@ impl Translator<'_> {
     /// A query for `FROM` or `WITH`, with a type for every column.
     pub(super) fn table_query(&mut self, query: &Query) -> Result<Select> {
         let random_values = self.counts.random_values;
-        let select = self.query(query)?;
+        let select = self.optional(|it| it.query(query))?;
         let mut select = self.settled(select)?;
         // This stops SQLite from computing a column again at each use.
         if random_values != self.counts.random_values {
@@ -531,7 +529,7 @@ impl Translator<'_> {
                 self.with_queries.push(WithQuery { name, alias: alias.clone(), columns: None });
             }
             let random_values = self.counts.random_values;
-            let (sql, columns) = self.with_query(cte, with.recursive)?;
+            let (sql, columns) = self.optional(|it| it.with_query(cte, with.recursive))?;
             // Otherwise SQLite runs it again for each row of a query that a subquery depends on.
             let once =
                 if random_values == self.counts.random_values { "" } else { "MATERIALIZED " };

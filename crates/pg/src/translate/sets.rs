@@ -1,6 +1,6 @@
 //! Functions that give rows, after `FROM` or as results. SQLite reads each as a [`List`].
 
-use sqlparser::ast::{BinaryOperator, Expr, Function, ObjectName, TableAlias};
+use sqlparser::ast::{AccessExpr, BinaryOperator, Expr, Function, ObjectName, TableAlias};
 
 use super::arrays::List;
 use super::expressions::bare;
@@ -8,21 +8,42 @@ use super::functions::{arguments_of, has_clauses, signature};
 use super::operators::check_grouping;
 use super::scope::{Column, Scope, renamed};
 use super::term::{Kind, Term};
-use super::{Result, Translator, folded, refuse_any, unqualified, unsupported};
+use super::{Result, Translator, folded, refuse_any, rejected, unqualified, unsupported};
 use crate::types::Type;
 
 const NAMES: [&str; 4] =
     ["generate_series", "generate_subscripts", "pg_partition_ancestors", "unnest"];
 
-/// The call, if a result is just one of such a function, or one with something added.
+fn expands_array(function: &Function) -> bool {
+    function.name.0.len() == 2
+        && unqualified(&function.name, "information_schema").is_ok_and(|it| it == "_pg_expandarray")
+}
+
+/// The call, if a result is just one of such a function, one with something added, or a field of one.
 pub(super) fn set_call(result: &Expr) -> Option<&Function> {
     let call = match bare(result) {
         Expr::BinaryOp { left, op: BinaryOperator::Plus, .. } => left,
+        Expr::CompoundFieldAccess { root, .. } => root,
         other => other,
     };
     let Expr::Function(function) = bare(call) else { return None };
-    let name = unqualified(&function.name, "pg_catalog").ok()?;
-    (NAMES.contains(&&*name) && !has_clauses(function)).then_some(function)
+    let is_listed = unqualified(&function.name, "pg_catalog").is_ok_and(|it| NAMES.contains(&&*it));
+    ((is_listed || expands_array(function)) && !has_clauses(function)).then_some(function)
+}
+
+/// `.x` or `.n` of a row of `_pg_expandarray`.
+pub(super) fn field(row: &Term, steps: &[AccessExpr]) -> Result<Term> {
+    match (row.kind, steps) {
+        (Kind::Numbered(element), [AccessExpr::Dot(Expr::Identifier(name))]) => {
+            match &*folded(name)? {
+                "x" => Ok(List { sql: String::new(), element, first: 1 }
+                    .read(&format!("{} ->> 0", row.sql))),
+                "n" => Ok(Term::new(format!("({} ->> 1)", row.sql), Type::Int4)),
+                other => rejected("42703", format!("no such column: {other}")),
+            }
+        }
+        _ => unsupported("a slice of an array, or a field of a value,"),
+    }
 }
 
 /// Those among a query's results. They advance together, until the longest ends.
@@ -93,18 +114,38 @@ impl Translator<'_> {
         sets: &mut Sets,
     ) -> Result<Term> {
         super::clauses::check_call(function)?;
-        let (name, random_values) =
-            (unqualified(&function.name, "pg_catalog")?, self.counts.random_values);
+        let (expands, random_values) = (expands_array(function), self.counts.random_values);
+        let name =
+            if expands { "unnest".to_owned() } else { unqualified(&function.name, "pg_catalog")? };
         let list = self.set(&name, arguments_of(function)?.unwrap_or_default())?;
-        refuse_any(&[(random_values != self.counts.random_values, "a set from random values")])?;
+        refuse_any(&[
+            (random_values != self.counts.random_values, "a set from random values"),
+            (expands && !self.in_catalog, "_pg_expandarray outside the catalog"),
+        ])?;
         sets.lists.push(list.sql.clone());
-        let value = list.read(&match sets.count {
-            1 => format!("{}.value", sets.alias),
-            _ => format!("{} ->> {}.key", list.sql, sets.alias),
-        });
-        let sum @ Expr::BinaryOp { right, .. } = bare(result) else { return Ok(value) };
-        let right = check_grouping(sum).and_then(|()| self.term(right))?;
-        self.operator(value, "+", right)
+        let alias = &sets.alias;
+        let text = match sets.count {
+            1 => format!("{alias}.value"),
+            _ => format!("{} ->> {alias}.key", list.sql),
+        };
+        let value = match expands {
+            true => {
+                let place = format!(
+                    "iif({alias}.key < json_array_length({}), {alias}.key + 1, NULL)",
+                    list.sql
+                );
+                Term::new(format!("json_array({text}, {place})"), Kind::Numbered(list.element))
+            }
+            false => list.read(&text),
+        };
+        match bare(result) {
+            sum @ Expr::BinaryOp { right, .. } => {
+                let right = check_grouping(sum).and_then(|()| self.term(right))?;
+                self.operator(value, "+", right)
+            }
+            Expr::CompoundFieldAccess { access_chain, .. } => field(&value, access_chain),
+            _ => Ok(value),
+        }
     }
 
     /// A call after `FROM`, which sees the `earlier` items there.

@@ -90,7 +90,7 @@ pub(super) fn stored(sql: String, declared: &str, is_regular: bool, indexed: boo
             let term = regular(&stored, kind);
             Term { origin: Origin::Irregular { stored, indexed: false, index: None }, ..term }
         }
-        Some(kind) if kind.is_opaque() => marked(sql, kind, indexed),
+        Some(kind) if kind.is_opaque() => marked(sql, kind, indexed).padded(Padding::of(declared)),
         Some(kind @ Type::Numeric) if sizes.is_empty() => regular(&sql, kind),
         Some(kind @ Type::Numeric) => Term::new(
             format!("pg_round({}, {})", regular(&sql, kind).sql, sizes.get(1).unwrap_or(&0)),
@@ -116,6 +116,7 @@ impl Translator<'_> {
     }
 
     pub(super) fn column(&mut self, parts: &[Ident]) -> Result<Term> {
+        self.counts.variables += 1;
         let is_quoted = parts[0].quote_style.is_some();
         let parts = parts.iter().map(folded).collect::<Result<Vec<_>>>()?;
         if !is_quoted

@@ -3,9 +3,11 @@
 use std::collections::HashSet;
 use std::mem::replace;
 
+use meshrow_api::Value;
 use meshrow_schema::lexer::tokenize;
 use meshrow_schema::quote_text;
-use meshrow_schema::{Column, Generated, Table, quote};
+use meshrow_schema::{Column, Generated, Table};
+use meshrow_values::{Zone, cast};
 use sqlparser::ast::{Expr, ObjectName};
 
 use super::casts::{Context, as_sqlite_value, rounded};
@@ -15,6 +17,7 @@ use super::sources::{column_kind, marked_kind};
 use super::term::{Kind, Term};
 use super::{Result, Stop, Translator, parser, rejected, unqualified, unsupported};
 use crate::names;
+use crate::parameter::Parameter;
 use crate::schema::Schema;
 use crate::types::Type;
 
@@ -28,6 +31,25 @@ pub(super) struct Target<'t> {
     is_marked: bool,
     /// Its default by the transaction's time, if that reads SQLite's clock.
     exact_default: Option<&'t str>,
+}
+
+/// A parameter that is a column's new value.
+pub(crate) struct Assigned {
+    at: usize,
+    kind: Type,
+    length: Option<i64>,
+}
+
+impl Assigned {
+    /// Whether the column is sure to take it.
+    pub fn fits(&self, parameters: &[Parameter], values: &[Value]) -> bool {
+        let (Parameter::Exact(from, _), value) = (parameters[self.at], &values[self.at]) else {
+            return true;
+        };
+        let is_short = |most| value.as_str().is_some_and(|it| it.chars().count() as i64 <= most);
+        self.length.is_none_or(is_short)
+            && (from == self.kind || cast(value, from, self.kind, &Zone::default()).is_ok())
+    }
 }
 
 /// All those of a table.
@@ -131,11 +153,25 @@ impl Translator<'_> {
     }
 
     pub(super) fn stored_value(&mut self, expr: &Expr, target: &Target) -> Result<String> {
-        if is_default(expr) {
-            return self.default_value(target);
+        let mark = self.mark();
+        let sql = match is_default(expr) {
+            true => self.default_value(target)?,
+            false => self.term(expr).and_then(|term| self.store(term, target))?,
+        };
+        self.note_constant(mark, &sql);
+        Ok(sql)
+    }
+
+    /// Call it for each value after `SET`.
+    pub(super) fn note_assigned(&mut self, expr: &Expr, target: &Target) -> Result<()> {
+        if let (Expr::Value(value), Kind::Known(kind)) = (expr, target.kind)
+            && let sqlparser::ast::Value::Placeholder(name) = &value.value
+        {
+            let length = target.sizes.first().copied().filter(|_| kind == Type::Text);
+            let at = self.parameter_index(name)?;
+            self.assigned.push(Assigned { at, kind, length });
         }
-        let term = self.term(expr)?;
-        self.store(term, target)
+        Ok(())
     }
 
     /// What a column takes from the clock by default, if SQLite would take it in the wrong zone or
@@ -195,12 +231,13 @@ impl Translator<'_> {
     }
 
     /// SQLite computes generated values, on every node, and raises no error for them. This gives
-    /// expressions on a written row that compute each again, and fail where PostgreSQL would or
+    /// expressions on a written `row` that compute each again, and fail where PostgreSQL would or
     /// where the two differ. An update passes the columns that it has `assigned`.
     pub(super) fn generated_checks(
         &mut self,
         targets: &Targets,
         assigned: Option<&[Target]>,
+        row: &str,
     ) -> Result<Vec<String>> {
         let (table, mut checks) = (targets.table, Vec::new());
         for (at, target) in targets.all.iter().enumerate() {
@@ -216,8 +253,8 @@ impl Translator<'_> {
             if assigned.is_some() && !sources.any(|it| it.generated.is_some() || is_assigned(it)) {
                 continue;
             }
-            let found = self.table_columns(table, &quote(&table.name)).swap_remove(at).term.sql;
-            let translated = target.is_marked.then(|| self.on_written_row(table, &expression));
+            let found = self.table_columns(table, row).swap_remove(at).term.sql;
+            let translated = target.is_marked.then(|| self.on_written_row(table, row, &expression));
             // An expression that is SQLite's own must still give a value of the column's type.
             let wanted = match translated {
                 Some(Ok(term)) => term,
@@ -238,26 +275,26 @@ impl Translator<'_> {
                 "iif({found} COLLATE BINARY IS {wanted}, NULL, pg_refuse({refusal}))"
             ));
         }
-        checks.extend(self.overflow_checks(targets, assigned.unwrap_or(&targets.all)));
+        checks.extend(self.overflow_checks(targets, assigned.unwrap_or(&targets.all), row));
         Ok(checks)
     }
 
     /// The same for the arithmetic of each `CHECK` on a `written` column that was made in this dialect.
-    fn overflow_checks(&mut self, targets: &Targets, written: &[Target]) -> Vec<String> {
+    fn overflow_checks(&mut self, targets: &Targets, written: &[Target], row: &str) -> Vec<String> {
         let marked = || written.iter().filter(|it| it.is_marked);
         let checks = marked().next().map(|_| targets.table.checks()).unwrap_or_default();
         let check = |check: &String| {
             let is_marked =
                 |name: String| marked().any(|it| it.column.name.eq_ignore_ascii_case(&name));
             let is_met = tokenize(check).iter().any(|it| is_marked(it.unquoted()));
-            let sql = is_met.then(|| self.on_written_row(targets.table, check))?.ok()?.sql;
+            let sql = is_met.then(|| self.on_written_row(targets.table, row, check))?.ok()?.sql;
             sql.contains("pg_arithmetic(").then(|| format!("iif({sql}, NULL, NULL)"))
         };
         checks.iter().filter_map(check).collect()
     }
 
-    fn on_written_row(&mut self, table: &Table, expression: &str) -> Result<Term> {
-        let columns = self.table_columns(table, &quote(&table.name));
+    fn on_written_row(&mut self, table: &Table, row: &str, expression: &str) -> Result<Term> {
+        let columns = self.table_columns(table, row);
         let scopes = replace(&mut self.scopes, vec![Scope::named(table.name.clone(), columns)]);
         let was_stored = replace(&mut self.is_stored, true);
         let term = parser::with_expression(expression, &tokenize(expression), |it| self.term(it));

@@ -18,6 +18,9 @@ pub(super) enum Kind {
     Opaque,
     /// `x'00'`, which is a blob to SQLite and a bit string to PostgreSQL.
     Bits,
+    /// A row of `_pg_expandarray`, held as JSON: the text of an element of this type, and its place.
+    /// Only its fields can be used.
+    Numbered(Type),
 }
 
 /// What else is known of a term.
@@ -57,7 +60,8 @@ impl Kind {
     }
 
     pub fn is_opaque(self) -> bool {
-        self == Self::Opaque || self.known().is_some_and(Type::is_opaque)
+        matches!(self, Self::Opaque | Self::Numbered(_))
+            || self.known().is_some_and(Type::is_opaque)
     }
 
     pub fn name(self) -> &'static str {

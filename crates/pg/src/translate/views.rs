@@ -10,6 +10,7 @@ use sqlparser::ast::Statement;
 
 use super::expressions::deeper;
 use super::mends::calls;
+use super::padding::Padding;
 use super::queries::Select;
 use super::scope::{Column, columns_of};
 use super::sources::{column_type, marked, needs_mark, stored};
@@ -114,7 +115,7 @@ impl<'a> Translator<'a> {
             });
             let mut term = match computed {
                 _ if let Some(kind) = translated.filter(|&it| needs_mark(it) || it.is_opaque()) => {
-                    marked(sql, kind, true)
+                    marked(sql, kind, true).padded(Padding::of(&it.declared_type))
                 }
                 Some(kind) => stored(sql, kind.short_name(), false, false),
                 // Unlike that of an `integer`, its sum is a `numeric`.

@@ -11,7 +11,7 @@ use sqlparser::ast::{
 use super::scope::{Relation, Scope};
 use super::spellings::OldKey;
 use super::targets::{Target, Targets, check_distinct, is_default};
-use super::term::{Kind, Term};
+use super::term::{Kind, Origin, Term};
 use super::upserts::{holding_once, without_repeats};
 use super::{
     Result, Stop, Translator, clauses, folded, parser, refuse_any, rejected, unqualified,
@@ -126,7 +126,7 @@ impl<'a> Translator<'a> {
             }
             Some(_) => return unsupported("this form of ON CONFLICT"),
         }
-        let checks = self.generated_checks(all, None)?;
+        let checks = self.generated_checks(all, None, &quote(&table.name))?;
         self.returning(sql, insert.returning.as_deref(), &checks)
     }
 
@@ -141,6 +141,7 @@ impl<'a> Translator<'a> {
             1 => (key, None),
             _ => (None, key),
         };
+        let mark = self.mark();
         for row in rows {
             sql += &self.inserted_row(row, width, targets, for_one.as_ref())?;
         }
@@ -148,8 +149,7 @@ impl<'a> Translator<'a> {
             sql += &self.inserted_row(&parser::row(self.source, tokens)?, width, targets, None)?;
         }
         sql.pop();
-        // Every one of them will be computed anyway.
-        self.folding.constants.clear();
+        self.folding.forget_needed_since(mark);
         match for_all {
             Some(key) => self.keep_all_spellings(&key, &sql, stored_columns(targets).len()),
             None => Ok(sql),
@@ -196,7 +196,11 @@ impl<'a> Translator<'a> {
             if target.column.generated.is_some() {
                 return generated(target);
             }
-            values.push(self.store(column.term.clone(), target)?);
+            let value = self.store(column.term.clone(), target)?;
+            if matches!(column.term.origin, Origin::Constant(_)) {
+                self.note_constant(self.mark(), &value);
+            }
+            values.push(value);
         }
         self.add_local_defaults(targets, all);
         for target in &targets[values.len()..] {
@@ -237,8 +241,17 @@ impl<'a> Translator<'a> {
             None => String::new(),
             Some(_) => return unsupported("ON CONFLICT on anything but the primary key"),
         };
+        // PostgreSQL computes a row before it finds the conflict, and `RETURNING` will not see this one.
+        let checks = self.generated_checks(all, None, "excluded")?.join(", ");
         let OnConflictAction::DoUpdate(update) = &conflict.action else {
-            return Ok(format!(" ON CONFLICT {target} DO NOTHING"));
+            let stored = all.all.iter().map(|it| it.column).filter(|it| it.generated.is_none());
+            return Ok(match stored.min_by_key(|it| table.is_key(it.id)) {
+                Some(any) if !checks.is_empty() => format!(
+                    " ON CONFLICT {target} DO UPDATE SET {0} = {0} WHERE coalesce({checks}, 0)",
+                    quote(&any.name)
+                ),
+                _ => format!(" ON CONFLICT {target} DO NOTHING"),
+            });
         };
         if conflict.conflict_target.is_none() {
             return rejected(state::SYNTAX, "ON CONFLICT DO UPDATE needs the key's columns");
@@ -256,6 +269,10 @@ impl<'a> Translator<'a> {
         let condition = match update.selection.as_ref().filter(|_| has_several) {
             Some(it) => format!(" WHERE {}", holding_once(&self.condition(it)?, table)),
             None => self.clause("WHERE", update.selection.as_ref())?,
+        };
+        let condition = match condition.strip_prefix(" WHERE ") {
+            _ if checks.is_empty() => condition,
+            own => format!(" WHERE coalesce({checks}, {})", own.unwrap_or("1")),
         };
         self.scopes.pop();
         // SQLite would let it see the rows that the statement has already written.
@@ -291,6 +308,7 @@ impl<'a> Translator<'a> {
                     quote(&target.column.name),
                     self.stored_value(value, &target)?
                 ));
+                self.note_assigned(value, &target)?;
                 targets.push(target);
             }
         }
@@ -318,7 +336,7 @@ impl<'a> Translator<'a> {
         let from = if from.is_empty() { from } else { format!(" FROM {from}") };
         let condition = self.filter("WHERE", update.selection.as_ref())?;
         let sql = format!("UPDATE {} SET {set}{from}{condition}", quote(&table.name));
-        let checks = self.generated_checks(all, Some(&assigned))?;
+        let checks = self.generated_checks(all, Some(&assigned), &quote(&table.name))?;
         self.returning(sql, update.returning.as_deref(), &checks)
     }
 

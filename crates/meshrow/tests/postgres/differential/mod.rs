@@ -19,7 +19,6 @@ use crate::Cluster;
 const CONFLICT: &str = "40001";
 /// The types `character` and `character varying` and their arrays, and what a node sends for each.
 const SENT_AS_TEXT: [(u32, u32); 4] = [(1042, 25), (1043, 25), (1014, 1009), (1015, 1009)];
-const BAD_VALUE: &str = "22";
 const UNSUPPORTED: &str = "0A000";
 
 /// One session on each server.
@@ -117,12 +116,11 @@ impl Tally {
             (Ok(_), Err(it)) if it.message.starts_with("storing the bare number") => {
                 "a bare JSON number"
             }
+            (Ok(_), Err(it)) if it.message.starts_with("a constant that fails") => {
+                "a failing constant that PostgreSQL skips"
+            }
             (Ok(_), _) if has_state(&node, CONFLICT) => "a conflict with the other session",
             (Err(_), Err(_)) => "an error on both",
-            // PostgreSQL computes some constants before it knows that no row needs them.
-            (Err(_), Ok(it)) if has_state(&real, BAD_VALUE) && it.tag.ends_with(" 0") => {
-                "a bad constant, and no row"
-            }
             _ => {
                 let show = |outcome: &Outcome| match outcome {
                     Ok(answer) => format!("{:?} {:?}", answer.columns, answer.rows),

@@ -14,17 +14,26 @@ use crate::protocol::message;
 /// PostgreSQL does not run as root.
 const NOBODY: u32 = 65534;
 
-/// It listens only on a socket in its own directory.
+/// It listens on a socket in its own directory.
 pub struct Postgres(tempfile::TempDir);
 
 impl Postgres {
     pub fn start() -> Self {
+        Self::with("-h ''")
+    }
+
+    /// One that also listens on this port of the loopback address, for a driver that needs TCP.
+    pub fn on_port(port: u16) -> Self {
+        Self::with(&format!("-h 127.0.0.1 -p {port}"))
+    }
+
+    fn with(listening: &str) -> Self {
         let server = Self(tempfile::tempdir().unwrap());
         if server.0.path().metadata().unwrap().uid() == 0 {
             chown(server.0.path(), Some(NOBODY), None).unwrap();
         }
         let options = format!(
-            "-k {} -h '' -F -c TimeZone=UTC -c jit=off -c lock_timeout=10s",
+            "-k {} {listening} -F -c TimeZone=UTC -c jit=off -c lock_timeout=10s",
             server.0.path().display()
         );
         server.run("initdb", &["-N", "-U", "me", "-A", "trust", "--locale=C.UTF-8"]);

@@ -1,6 +1,6 @@
 # A keyed write runs twice if the only disk that has it is away
 
-**Found by** an independent test, run by a model. It is open, and version 0.4.0 has it too.
+**Found by** an independent test, run by a model. Versions 0.4.0 and 0.5.0 have it.
 
 **How it shows.** A node takes a keyed write, and goes down before any peer has it. It starts once on an empty directory, as when its disk fails to mount. The retry runs there. The old directory returns, and the fleet has both writes. Nothing warns of that.
 
@@ -9,7 +9,7 @@
 **Why the new member cannot tell.** Take two histories. In one, the node committed the write just before it went down. In the other, the request never arrived. No peer heard of it in either, so the new member gets the same messages and the same request in both.
 It must therefore run the write in both or in neither. If it runs it, both writes are confirmed, and others may have read and built on the second. Taking either back loses a confirmed write. If it does not, it refuses every fresh key, since any of them could be that one.
 
-So the write runs once only if a replaced disk takes no keyed writes, or if a confirmed write is lost. We built none of these options for this bug.
+So the write runs once only if a replaced disk takes no keyed writes, or if a confirmed write is lost. For keys that carry no time, we first built none of these options.
 
 | Option | Why it lost |
 |---|---|
@@ -19,4 +19,6 @@ So the write runs once only if a replaced disk takes no keyed writes, or if a co
 | Tell peers the key before the commit | A node that is cut off could take no keyed write |
 | Warn when the disk returns | It is possible, but the write has run twice by then |
 
-**Test.** `retries::known_issue_an_empty_directory_runs_a_key_again_that_only_the_absent_one_has`.
+**Fix.** The argument holds only for opaque keys. A key that carries its time tells the two histories apart from a fresh request, so the new disk refuses older keys and takes fresh ones. Bare keys now have a lifetime, and are refused for that long. [The design](../key-memory.md) has the rule.
+
+**Test.** `retries::an_empty_directory_runs_no_key_again_that_only_the_absent_one_has`.

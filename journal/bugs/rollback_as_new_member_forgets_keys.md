@@ -6,7 +6,9 @@
 
 **Cause.** Keys were regained by member id, and each of those disks starts as a new member. A client knows only the node.
 
-**Fix.** From format 5 on, the fleet's list names a key's node by a hash of its name. A member's first start takes over what the list has under its name. That step is the note of the start's log record,
+**Fixed for good** by [the memory of keys](../key-memory.md), which replaced all that follows. The lists never closed the last cases.
+
+**The fix of 0.5.0.** From format 5 on, the fleet's list names a key's node by a hash of its name. A member's first start takes over what the list has under its name. That step is the note of the start's log record,
 so recovery repeats it. A late write of a replaced member with the same name brings its key too.
 
 **Cost.** A first start reads the whole list. Nodes that share a name refuse each other's earlier keys.
@@ -41,4 +43,4 @@ So a node that refuses the first refuses the second, at any later time too. It m
 | Refuse unknown keys for some time | Each replaced disk of a busy fleet takes no keyed writes meanwhile, and the old key runs afterwards |
 | A Bloom filter for each name | In 8 MB it would refuse most fresh keys at 900 nodes |
 
-**Test.** `retries::a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again`. The three tests there whose names end in `has_left_the_list` fail without the second store. `known_issue_a_new_member_runs_a_key_again_that_is_beyond_its_share_of_the_older_keys` shows what is open, `a_damaged_node_refuses_unknown_keys_if_the_fleet_has_dropped_some_of_its_own` the refusal, and `a_new_member_runs_no_key_again_that_is_from_before_the_upgrade` the earlier keys.
+**Test.** `retries::a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again`, and the random histories in `retries::random`.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use meshrow_api::{
-    ApiError, IDEMPOTENCY_KEY_HEADER, MigrationReply, SchemaReply, Statement, TEXT_BYTES_HEADER,
-    Waited, WriteReply,
+    ApiError, Code, IDEMPOTENCY_KEY_HEADER, MigrationReply, SchemaReply, Statement,
+    TEXT_BYTES_HEADER, Waited, WriteReply,
 };
 use reqwest::header::HeaderValue;
 use reqwest::{RequestBuilder, Response, StatusCode, Url, header};
@@ -48,6 +48,7 @@ pub struct WriteOptions {
     /// Wait until the node holds this token's write. No node then shows this write before that one.
     pub after: Option<String>,
     /// A repeat with the same key on the same node gets the first reply, and writes nothing.
+    /// [`new_key`] makes the best ones.
     pub idempotency_key: Option<String>,
     /// In place of the node's time limit.
     pub timeout: Option<Duration>,
@@ -87,6 +88,12 @@ impl WriteOptions {
     pub fn strict() -> Self {
         Self { strict: Some(true), ..Self::default() }
     }
+}
+
+/// A fresh idempotency key. It is a UUIDv7, which carries its time, so even a node that has just lost
+/// its disk can tell that it is new.
+pub fn new_key() -> String {
+    uuid::Uuid::now_v7().to_string()
 }
 
 impl Client {
@@ -195,6 +202,32 @@ impl Client {
         options: &WriteOptions,
     ) -> Result<WriteReply, Error> {
         self.write("transactions", statements, options).await
+    }
+
+    /// [`execute_with`](Self::execute_with), under a [new key](new_key) unless `options` have one. If
+    /// the write [may have committed](Error::may_have_committed), its key is left in `options`, and the
+    /// same call is then a safe retry.
+    ///
+    /// A node refuses a new key if this machine's clock is wrong. The write then goes without one.
+    pub async fn execute_keyed(
+        &self,
+        statements: &[Statement],
+        options: &mut WriteOptions,
+    ) -> Result<WriteReply, Error> {
+        if options.idempotency_key.is_some() {
+            return self.execute_with(statements, options).await;
+        }
+        let keyed = WriteOptions { idempotency_key: Some(new_key()), ..options.clone() };
+        match self.execute_with(statements, &keyed).await {
+            Err(error) if error.code() == Some(Code::Conflict) => {
+                self.execute_with(statements, options).await
+            }
+            Err(error) if error.may_have_committed() => {
+                *options = keyed;
+                Err(error)
+            }
+            outcome => outcome,
+        }
     }
 
     /// [`migrate`](Self::migrate), with the options of a write.

@@ -32,7 +32,7 @@ mod tls;
 
 pub use backup::Backup;
 pub use changes::{Changes, FeedEvent, Transaction};
-pub use client::{Client, MigrationOptions, QueryOptions, WaitOptions, WriteOptions};
+pub use client::{Client, MigrationOptions, QueryOptions, WaitOptions, WriteOptions, new_key};
 pub use error::Error;
 pub use history::{HistoryFilter, UndoOptions};
 pub use meshrow_api as api;

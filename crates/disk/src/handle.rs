@@ -85,8 +85,7 @@ impl Disk {
 
     /// Ages are counted by this, since one wrong clock can make the whole fleet's stamps leap ahead.
     pub fn time_of_day(&self) -> Micros {
-        let steady = (self.shared.options.clock)();
-        self.shared.timeline.lock().time(steady)
+        self.shared.time_of_day()
     }
 
     /// Resolves once the committed fleet state has changed after this call.

@@ -47,6 +47,7 @@ use meshrow_store::{Limits, Readers};
 
 pub use client::fence::Fence;
 pub use client::migration::Draft;
+pub use client::replies::memory::{AWAITS_SEAL, time_of_key};
 pub use client::replies::{MAX_KEY_BYTES, REPLIES_KEPT, migration_key};
 pub use client::shown::Reading;
 pub use client::written::{Found, Written};

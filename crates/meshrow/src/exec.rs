@@ -30,7 +30,7 @@ pub struct Args {
     /// Wait for the write with this token; no node then shows this write before that one
     #[arg(long, value_name = "TOKEN")]
     after: Option<String>,
-    /// Make it safe to run this command again: on the same node, or for DDL on any
+    /// Make it safe to run this command again: on the same node, or for DDL on any. `meshrow key` makes one
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     /// How to print the outcome; json gives the node's whole reply, with the token
@@ -57,7 +57,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.flags.has_params() && (script.statements.len() > 1 || script.has_ddl) {
         bail!("parameters need exactly one statement, and a schema change takes none");
     }
-    let options = WriteOptions {
+    let mut options = WriteOptions {
         after: args.after.clone(),
         strict: (args.strict || args.other_region).then_some(true),
         other_region: args.other_region,
@@ -69,9 +69,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             client.migrate_as_write(&script.statements, &options).await
         } else {
             let bound: Vec<_> = script.statements.iter().map(|sql| args.flags.bind(sql)).collect();
-            client.execute_with(&bound, &options).await
+            client.execute_keyed(&bound, &mut options).await
         };
-        report(reply.map_err(explain)?, script.has_ddl, args.format)
+        let reply = reply.map_err(|it| explain(it, options.idempotency_key.as_deref()))?;
+        report(reply, script.has_ddl, args.format)
     })
 }
 
@@ -115,13 +116,16 @@ fn check_bare(tokens: &[Token]) -> anyhow::Result<()> {
 }
 
 /// Says whether the write is there, where the node's words may not.
-fn explain(error: Error) -> anyhow::Error {
+fn explain(error: Error, key: Option<&str>) -> anyhow::Error {
     match &error {
         Error::Node { error: refusal, .. } if refusal.code == Code::Unconfirmed => {
             anyhow!("{error}\ntoken {}", refusal.token.as_deref().unwrap_or_default())
         }
         _ if error.may_have_committed() => {
-            anyhow!("{error}\nIt may have been committed all the same. Check before you repeat it")
+            let advice = key.map_or("Check before you repeat it".into(), |key| {
+                format!("To repeat it safely, use --idempotency-key {key}")
+            });
+            anyhow!("{error}\nIt may have been committed all the same. {advice}")
         }
         _ => error.into(),
     }

@@ -54,6 +54,8 @@ enum Command {
     Watch(watch::Args),
     /// Run statements as one transaction, or DDL as one schema change
     Exec(exec::Args),
+    /// Print a new idempotency key, which carries its time
+    Key,
     /// Wait until the fleet's members can read a write
     Wait(wait::Args),
     /// List recent transactions: who changed what, and when
@@ -97,6 +99,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Query(args) => terminal::while_read(query::run(args)),
         Command::Watch(args) => terminal::while_read(watch::run(args)),
         Command::Exec(args) => exec::run(args),
+        Command::Key => Ok(terminal::say(meshrow_client::new_key())?),
         Command::Wait(args) => wait::run(args),
         Command::History(args) => history::run(args),
         Command::Undo(args) => undo::run(args),

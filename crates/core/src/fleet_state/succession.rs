@@ -239,26 +239,6 @@ impl FleetState {
         Some(&self.members.get(&member)?.member_info.name)
     }
 
-    /// If `later` may hold writes of `member` that this lacks, a time before all of them.
-    pub fn may_lack_writes_since(&self, member: MemberId, later: &Self) -> Option<Micros> {
-        let runs = || self.origins.iter().filter(|(_, held)| held.member == member);
-        let lacks_a_run =
-            later.member(member).and_then(|it| it.started).is_some_and(|it| !self.holds(it));
-        let lacks_an_end = runs().any(|(origin, held)| match later.origins.get(origin) {
-            Some(theirs) => theirs.wrote.time > held.time,
-            None => later.version(*origin) > held.version,
-        });
-        // An earlier run whose writes are all here may have ended long before any that is lacking.
-        let latest = runs().map(|(_, held)| held.time).max()?;
-        let cut_short = runs().filter(|(origin, held)| {
-            later.origins.get(*origin).is_none_or(|theirs| theirs.wrote.time > held.time)
-        });
-        let unknown =
-            later.origins.iter().filter(|it| it.1.member == member && self.version(*it.0) == 0);
-        let times = cut_short.map(|it| it.1.time).chain(unknown.map(|it| it.1.started));
-        (lacks_a_run || lacks_an_end).then(|| times.fold(latest, Micros::min))
-    }
-
     /// What stands between a peer and the transactions that this directory holds and it lacks.
     /// `theirs` gives the peer's version of an origin, or `None` if it may have closed that.
     pub fn hindrance(&self, theirs: impl Fn(OriginId) -> Option<u64>) -> Hindrance {

@@ -24,9 +24,6 @@
 //!   the key of a row that differs, in postcard, then a CRC-32. A file that fails that check stands
 //!   for every table.
 //! - `restoring`: JSON: the stage that an unfinished restore has reached.
-//! - `replies.db`: SQLite. Table `replies` has the latest idempotency keys in order, each with its
-//!   reply, shortened if that is over 512 bytes, and an XXH3-64 of both that is seeded with the
-//!   fleet's id.
 //! - `stranded.db`: SQLite. Table `effects` has a row for each stranded row change: its stamp, the
 //!   change as SQL, the encoded effect, and the CRC-32 of stamp and effect. Table `basis_of` gives
 //!   each stamp the XXH3-64 of a row in `basis_texts`. That row is JSON, with the fleet, the schema

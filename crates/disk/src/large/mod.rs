@@ -71,7 +71,7 @@ impl Link {
     fn fork(&self) -> Result<Staged, Error> {
         let Moment { pages, fleet_state, position } = Moment::through(self)?;
         let db = Database::fork(pages, &self.shared.scratch())?;
-        Ok(Staged { db, _file: None, donor: fleet_state, position, keys: Default::default() })
+        Ok(Staged { db, _file: None, donor: fleet_state, position })
     }
 }
 

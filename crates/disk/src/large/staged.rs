@@ -13,7 +13,6 @@ use meshrow_store::{Commit, Database, Durability, Publication, StagedFile};
 use super::Link;
 use crate::Error;
 use crate::client::replies;
-use crate::client::replies::used::UsedKeys;
 use crate::writer::replica::{Replica, carry_out_decree};
 
 /// The writer takes over once the staged file is within this much log of the live one.
@@ -38,8 +37,6 @@ pub struct Staged {
     pub donor: FleetState,
     /// It holds the donor's transactions and this node's log up to here.
     pub position: Position,
-    /// The keys in the donor's list that the live file's lacked.
-    pub keys: UsedKeys,
 }
 
 /// One that the writer can show in a few milliseconds. No checkpoint runs while it waits for that.
@@ -162,12 +159,6 @@ impl Staged {
                     let (end, record) = record?;
                     let txn =
                         Txn::decode(record.payload).map_err(|e| Error::Storage(e.to_string()))?;
-                    if replies::inherits(&record.note) {
-                        // This file gets the latest keys only at its end.
-                        return Err(Error::Storage(
-                            "the node has joined the fleet meanwhile".into(),
-                        ));
-                    }
                     install::follow(&mut tables, &self.donor, &txn)?;
                     replies::save(tables.db, &record.note)?;
                     self.position = end;
@@ -203,14 +194,7 @@ impl Ready {
 
     /// Takes the last of what the live file has, while the writer waits.
     pub fn follow_to_end(&mut self, live: &Replica) -> Result<(), Error> {
-        let staged = &mut self.staged;
-        staged.follow(live.log.reader())?;
-        let mut later = UsedKeys::since_copy(live.db.connection(), staged.db.connection())?;
-        staged.db.begin()?;
-        let clock = live.fleet_state.clock().max(staged.donor.clock());
-        later.save(&mut staged.db, clock)?;
-        staged.keys.clone().save(&mut staged.db, clock)?;
-        staged.db.commit()?;
+        self.staged.follow(live.log.reader())?;
         self.write_ahead()
     }
 

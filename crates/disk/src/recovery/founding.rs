@@ -2,7 +2,7 @@
 
 use meshrow_core::author::Author;
 use meshrow_core::control::MemberInfo;
-use meshrow_core::fleet_state::FleetState;
+use meshrow_core::fleet_state::{FleetState, KeyMemory};
 use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
@@ -26,7 +26,10 @@ impl Directory {
         let recovered = recovery::recover(self, &Options::default())?;
         let mut replica = recovered.replica;
         replica.begin()?;
-        replica.record(&first_txn(recovered.member, member_info, wall)?, &[])?;
+        let note =
+            replies::memory::note_of(&KeyMemory::whole(recovered.member, &member_info.name))?;
+        replica.record(&first_txn(recovered.member, member_info, wall)?, &note)?;
+        replica.save_note(&note)?;
         replica.sync()?;
         replica.commit()?;
         self.save_founder(recovered.member, &mut replica)
@@ -65,6 +68,10 @@ impl Directory {
         // The log begins after the first transaction, so that a joiner cannot take it for the
         // whole history, and asks for a snapshot.
         let (member, mut fleet_state) = (MemberId(random_id()?), FleetState::default());
+        let mut memory = KeyMemory::whole(member, &member_info.name);
+        // The tables may have the writes of the old fleet's keys.
+        memory.drop_before(wall);
+        replies::memory::store_in(db.connection(), Some(&memory))?;
         fleet_state.apply(&first_txn(member, member_info, wall)?);
         let log = Log::create(&self.log_path(), random_id()?, Options::default())?;
         self.save_founder(member, &mut Replica::tie(db, log, fleet_state)?)?;
@@ -111,6 +118,8 @@ fn first_txn(member: MemberId, member_info: MemberInfo, wall: Micros) -> Result<
 /// Versions, tombstones and saved replies all name origins that the new fleet does not have.
 fn forget_history(db: &mut Database) -> Result<(), Error> {
     replies::forget_all(db.connection())?;
-    db.connection().execute_batch("DELETE FROM _meshrow_keys; DELETE FROM _meshrow_older_keys")?;
+    db.connection().execute_batch(
+        "DROP TABLE IF EXISTS _meshrow_keys; DROP TABLE IF EXISTS _meshrow_older_keys",
+    )?;
     Ok(db.forget_versions()?)
 }

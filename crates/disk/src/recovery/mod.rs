@@ -18,6 +18,7 @@ use rusqlite::{Connection, OpenFlags};
 use crate::client::replies;
 use crate::client::shown::mark;
 use crate::directory::identity::Identity;
+use crate::directory::remove_if_there;
 use crate::writer::replica::{Bookmarks, Replica};
 use crate::{Directory, Error, Rebuilding, random_id, stranded};
 
@@ -81,6 +82,8 @@ fn catch_up(
     identity: Option<&Identity>,
 ) -> Result<(Replica, Option<Position>), Error> {
     dir.sync_files()?;
+    // Version 0.5.0 kept a second copy of the replies.
+    remove_if_there(&dir.path().join("replies.db"))?;
     let (mut replica, damage) = pair(dir, options, scan)?;
     if set_aside::awaits_replay(dir)?.is_some() || replica.applied() == 0 {
         // The file may be older than what the node has shown.
@@ -99,9 +102,6 @@ fn recover_with(dir: &Directory, options: &Options, scan: PageScan) -> Result<Re
             (!replica.fleet_state.is_empty()).then_some("the identity file is missing or damaged")
         }
     };
-    if let Some(identity) = identity.as_ref().filter(|_| doubt.is_some()) {
-        note_copy_of(identity.member, &mut replica)?;
-    }
     let kept = identity.filter(|_| doubt.is_none()).map(|identity| identity.member);
     let member = kept.unwrap_or(MemberId(random_id()?));
     let is_member = replica.fleet_state.member(member).is_some();
@@ -119,17 +119,6 @@ fn recover_with(dir: &Directory, options: &Options, scan: PageScan) -> Result<Re
     let damage = damage.map(|at| format!("the log is damaged at {at}; that part is not served"));
     let (new_member, warning) = (kept.is_none(), doubt.or(damage));
     Ok(Recovered { replica, member, new_member, warning, rebuilding })
-}
-
-/// Notes whose idempotency keys a directory has, before it stops being `member`.
-fn note_copy_of(member: MemberId, replica: &mut Replica) -> Result<(), Error> {
-    let name = replica.fleet_state.name_of(member).filter(|_| replica.fleet_state.has_format_5());
-    if let Some(name) = name.map(str::to_owned) {
-        replica.begin()?;
-        replies::note_copy_of(&mut replica.db, &name)?;
-        replica.commit()?;
-    }
-    Ok(())
 }
 
 /// Refuses a SQLite file that is someone else's, before anything is written to it.
@@ -175,7 +164,7 @@ fn pair(
     };
     if pairing == Pairing::Continued {
         let damage = findings.and_then(|findings| findings.damage.first().copied());
-        return Ok((Replica::new(db, log, bookmarks), damage));
+        return Ok((Replica::new(db, log, bookmarks)?, damage));
     }
     if pairing == Pairing::Unclaimed {
         Bookmarks::claim(&mut db, &log, &bookmarks.saved.fleet_state)?;
@@ -243,8 +232,7 @@ impl Replayed for Replica {
             Err(meshrow_store::Error::Unappliable(why)) => return Err(Self::broken(&why)),
             other => other?,
         };
-        self.list_key(txn, note)?;
-        replies::save(&mut self.db, note)
+        self.save_note(note)
     }
 
     fn commit(&mut self, position: Position) -> Result<(), Error> {
@@ -328,39 +316,6 @@ mod tests {
         let count = "SELECT count(*) FROM _meshrow_meta WHERE key GLOB 'tail/*'";
         let entries: i64 = replica.db.connection().query_row(count, [], |it| it.get(0)).unwrap();
         assert!(entries < 15, "{entries}");
-    }
-
-    #[test]
-    fn a_replayed_first_start_inherits_a_key_that_is_replayed_with_it() {
-        let temp = tempfile::tempdir().unwrap();
-        let (dir, options) = (Directory::lock(&temp).unwrap(), Options::default());
-        let address = ([127, 0, 0, 1], 1).into();
-        let member_info =
-            MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
-        dir.found(member_info.clone(), 5).unwrap();
-        let Recovered { mut replica, .. } = recover(&dir, &options).unwrap();
-        let (mut state, member) = (replica.fleet_state.clone(), MemberId(7));
-        let mut author = Author::new(*state.origins().keys().next().unwrap());
-        let key = replies::Key::new("own".into(), &Vec::new().into()).unwrap();
-        let mut log = |state: &mut FleetState, txn: Txn| {
-            let note = replies::note_of_regained(state, member, &txn).unwrap_or_default();
-            replica.log.append(txn.id(), &txn.encoded(), &note).unwrap();
-            state.apply(&txn);
-        };
-        let stamp = author.next_stamp(&state, 6).unwrap();
-        let keyed = author.rows(&state, stamp, &[], Bytes::new()).with_tag(key.tag());
-        log(&mut state, keyed);
-        let join =
-            author.control(&state, 7, Control::Join { member, member_info: member_info.clone() });
-        log(&mut state, join.unwrap());
-        let start =
-            Author::new(OriginId(1)).control(&state, 8, Control::Start { member, member_info });
-        log(&mut state, start.unwrap());
-        replica.log.sync().unwrap();
-        drop(replica);
-
-        let Recovered { replica, .. } = recover(&dir, &options).unwrap();
-        assert!(key.has_taken_effect(&replica.db, &replica.fleet_state).unwrap());
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use meshrow_core::fleet_state::{FleetState, Verdict};
+use meshrow_core::fleet_state::{FleetState, KeyMemory, Verdict};
 use meshrow_core::ids::{MemberId, Micros, TxnId};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
@@ -18,7 +18,6 @@ use meshrow_schema::Catalog;
 use rusqlite::Connection;
 
 use crate::client::replies;
-use crate::client::replies::spare::{self, Old};
 use crate::directory::identity::{self, Identity};
 use crate::directory::{DB, DB_FILES, LOG, if_there, remove_if_there};
 use crate::stranded::{Basis, Descent};
@@ -174,24 +173,22 @@ pub fn replay(dir: &Directory, replica: &mut Replica) -> Result<Option<MemberId>
         };
         restore_replies(&folder, replica)?;
         former = former.or(member_of(&folder, whole_log, &replica.fleet_state)?);
-        if let Some(member) = former {
-            replica.begin()?;
-            spare::restore_listed(&mut replica.db, &replica.fleet_state, member)?;
-            replica.commit()?;
-        }
         replica.settle()?;
         meshrow_log::replace_file(&folder.join(REPLAYED), &[])?;
     }
     Ok(former)
 }
 
+/// Nothing proves that these are all of them, so the node's memory of keys begins anew.
 fn restore_replies(folder: &Path, replica: &mut Replica) -> Result<(), Error> {
     let path = folder.join(DB);
-    let is_sound = meshrow_store::repair(&path).is_ok();
-    let conn = meshrow_store::open_to_salvage(&path);
-    let old = conn.as_ref().map_or(Old::Gone, if is_sound { Old::Sound } else { Old::Damaged });
     replica.begin()?;
-    spare::restore(&mut replica.db, replica.fleet_state.fleet(), old)?;
+    if meshrow_store::repair(&path).is_ok()
+        && let Ok(old) = meshrow_store::open_to_salvage(&path)
+    {
+        replies::restore(&mut replica.db, &old)?;
+    }
+    replica.save_note(&replies::memory::note_of(&KeyMemory::default())?)?;
     replica.commit()
 }
 
@@ -237,7 +234,7 @@ fn replay_log(log: &Log, replica: &mut Replica) -> Result<bool, Error> {
             }
         }
         // The retry of one that will be stranded must not run either.
-        replies::save(&mut replica.db, &record.note)?;
+        replica.save_note(&record.note)?;
         holds_all &= is_given_up || replica.fleet_state.contains(record.id);
         if bytes > BATCH_BYTES {
             replica.sync().and_then(|()| replica.commit()).and_then(|()| replica.begin())?;

@@ -18,7 +18,7 @@ use super::chunk_spool::{ChunkSpool, Packer, Unpacker};
 use super::moment::Moment;
 use super::{Context, Input, make, receive};
 use crate::Error;
-use crate::client::replies::used::UsedKeys;
+use crate::client::replies::listed;
 
 /// Makes an image of this node's changes, less `base`, and puts its chunks on the chunk spool.
 pub fn make(
@@ -38,7 +38,7 @@ pub fn make(
         return Ok(());
     }
     let tail = make::recent_log(context.log, &fleet_state);
-    let (has_format_4, has_format_5) = (fleet_state.has_format_4(), fleet_state.has_format_5());
+    let has_format_6 = fleet_state.has_format_6();
     let manifest = Manifest::of_changes(id, fleet_state, base.clone());
     run.tell_snapshots(Input::Made(Box::new(manifest)));
 
@@ -52,10 +52,10 @@ pub fn make(
     out.write_all(&(tail.len() as u32).to_le_bytes())?;
     out.write_all(&tail)?;
     drop(tail);
-    if has_format_4 {
-        UsedKeys::of(&file)?.write_to(&mut out, has_format_5)?;
-        SchemaHistory::of(&file)?.write_to(&mut out)?;
+    if !has_format_6 {
+        listed::write_none(&mut out)?;
     }
+    SchemaHistory::of(&file)?.write_to(&mut out)?;
     meshrow_store::write_changes(&file, |stamp| !held.holds(stamp), &mut out)?;
     let megabytes = out.finish()? / 1_000_000;
     tracing::info!(

@@ -73,13 +73,7 @@ impl Run {
         }
         // Or it could undo a build that ends meanwhile.
         db.build_indexes()?;
-        let staged = Staged {
-            db,
-            _file: Some(file),
-            donor: fleet_state,
-            position,
-            keys: Default::default(),
-        };
+        let staged = Staged { db, _file: Some(file), donor: fleet_state, position };
         let _alone = self.shared.rearranging.write();
         let ready = staged.approach(&self.link(), Durability::Synced, || true)?;
         self.on_writer(move |writer| take_over(writer, ready, began))?

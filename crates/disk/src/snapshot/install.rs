@@ -24,7 +24,6 @@ use super::moment::Moment;
 use super::receive::Received;
 use super::{Context, chunk_spool};
 use crate::client::replies;
-use crate::client::replies::used::UsedKeys;
 use crate::directory::identity::Identity;
 use crate::large::{Ready, Staged};
 use crate::writer::Writer;
@@ -62,9 +61,7 @@ pub fn replace_with(context: &Context, donor: FleetState, image: Received) -> Re
     // This node's own state is about to go, and it answers nobody meanwhile.
     meshrow_store::check_structure(db.connection())?;
     replies::create_table(&mut db)?;
-    let own = UsedKeys::of(&context.run.on_writer(|writer| writer.replica.freeze())?)?;
-    let keys = UsedKeys::of(db.connection())?.without(&own);
-    let staged = Staged { db, _file: Some(image.staged), donor, position: 0, keys };
+    let staged = Staged { db, _file: Some(image.staged), donor, position: 0 };
     let ready = staged.without_log(&context.run.link())?;
     context.run.on_writer(move |writer| replace(writer, ready, &image.recent))?
 }
@@ -97,18 +94,13 @@ pub fn merge_changes(
     let mut db = Database::fork(pages, &scratch)?;
     db.make_room_to_merge()?;
     let recent = changes::read_recent(&mut image)?;
-    let (keys, schema) = match manifest.fleet_state.has_format_4() {
-        true => (
-            UsedKeys::read_from(&mut image, manifest.fleet_state.has_format_5())?,
-            SchemaHistory::read_from(&mut image)?,
-        ),
-        false => Default::default(),
-    };
-    db.follow_schema(&schema)?;
+    if !manifest.fleet_state.has_format_6() {
+        replies::listed::skip(&mut image)?;
+    }
+    db.follow_schema(&SchemaHistory::read_from(&mut image)?)?;
     let db = difference::merge(&mut image, db, &fleet_state)?;
     tracing::info!("merged a snapshot into this node's rows in {:.1?}", began.elapsed());
-    let keys = keys.without(&UsedKeys::of(db.connection())?);
-    let staged = Staged { db, _file: None, donor: manifest.fleet_state.clone(), position, keys };
+    let staged = Staged { db, _file: None, donor: manifest.fleet_state.clone(), position };
     // The transfer must end before the install does.
     io::copy(&mut image, &mut io::sink())?;
     staged.finish(context, manifest, recent, (sequel, None))
@@ -144,8 +136,7 @@ fn merge_into_image(
         // Replies that come later are in the log, and repeating some does no harm.
         let live = context.run.on_writer(|writer| writer.replica.freeze())?;
         replies::copy(&live, &mut db)?;
-        let keys = UsedKeys::swap_in(&live, &mut db)?;
-        Ok((Staged { db, _file: Some(staged), donor: donor.clone(), position, keys }, recent))
+        Ok((Staged { db, _file: Some(staged), donor: donor.clone(), position }, recent))
     };
     if !has_own {
         drop(pages);
@@ -199,7 +190,6 @@ impl Staged {
 
     fn add_sequel(&mut self, sequel: &mut Sequel, pushed: Vec<Txn>) -> Result<(), Error> {
         let due = sequel.take(pushed);
-        due.iter().for_each(|txn| self.keys.note(&self.donor, txn));
         let writes = due.iter().filter(|txn| txn.control().is_none());
         let rows = Vec::from_iter(writes.map(|txn| (txn.stamp(), txn.rows())));
         let mut bytes = 0;
@@ -257,16 +247,14 @@ impl Handover for Files<'_, '_> {
 
     fn label(&mut self, fleet_state: &FleetState) -> Result<(), Error> {
         let (replica, ready) = (&self.writer.replica, unswapped(self.ready.as_mut()));
-        let Staged { db, keys, .. } = &mut ready.staged;
-        let lacked = self.recent.iter().filter(|txn| !replica.fleet_state.contains(txn.id()));
+        let (Writer { witness, member, shared, .. }, db) = (&*self.writer, &mut ready.staged.db);
         db.begin()?;
-        keys.regain(self.writer.member, (&replica.fleet_state, fleet_state), db)?;
-        // A donor of an earlier release has only these.
-        for note in
-            lacked.filter_map(|txn| replies::note_of_regained(fleet_state, self.writer.member, txn))
-        {
-            replies::save(db, &note)?;
-        }
+        witness.note_snapshot(
+            db,
+            *member,
+            (&replica.fleet_state, fleet_state),
+            shared.time_of_day(),
+        )?;
         db.commit()?;
         replica.prepare(db, fleet_state)?;
         ready.write_ahead()

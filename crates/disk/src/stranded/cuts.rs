@@ -6,7 +6,6 @@ use meshrow_core::ids::MemberId;
 use meshrow_log::{Cut, Record};
 
 use super::{Basis, keep_logged};
-use crate::client::replies;
 use crate::writer::replica::Replica;
 use crate::{Directory, Error};
 
@@ -33,7 +32,7 @@ pub fn judge(
         let basis = Basis::new((**replica.db.catalog()).clone(), fleet_state);
         keep_logged(dir, &basis, records.iter().cloned().map(Ok), |_| true)?;
         replica.begin()?;
-        records.iter().try_for_each(|record| replies::save(&mut replica.db, &record.note))?;
+        records.iter().try_for_each(|record| replica.save_note(&record.note))?;
         replica.commit()?;
         replica.settle()?;
         cut.keep()?;

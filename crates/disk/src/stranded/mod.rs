@@ -221,7 +221,8 @@ pub fn keep_from_replica(
     };
     // Keyed writes are all listed from the first that the log still has.
     let mut keyed = log.intact().flatten().filter(|record| !record.note.is_empty());
-    let first = keyed.find_map(|record| Txn::decode(record.payload).ok());
+    let first =
+        keyed.find_map(|record| Txn::decode(record.payload).ok().filter(|it| it.tag().is_some()));
     give_up_until(dir, first.map_or(pruned, |txn| pruned.min(txn.stamp().time - 1)))
 }
 

@@ -161,6 +161,11 @@ impl Shared {
         scratch_in(&self.db_path.with_file_name(""))
     }
 
+    pub fn time_of_day(&self) -> Micros {
+        let now = (self.options.clock)();
+        self.timeline.lock().time(now)
+    }
+
     /// The time for a new stamp.
     pub fn wall(&self) -> Micros {
         let now = (self.options.clock)();

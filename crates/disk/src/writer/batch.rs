@@ -8,7 +8,7 @@ use meshrow_core::author::Author;
 use meshrow_core::control::Control;
 use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{HlcTimestamp, MemberId, OriginId};
+use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::txn::Txn;
 use meshrow_core::writer::{Committed, Failed, Schedule, Storage, run_batch};
 use meshrow_history::Entry;
@@ -18,7 +18,7 @@ use meshrow_store::{Database, Limits, Local, Request};
 
 use crate::client::aside::{self, Aside};
 use crate::client::fence;
-use crate::client::replies;
+use crate::client::replies::{self, memory};
 use crate::large::Link;
 use crate::large::own::Undated;
 use crate::large::peer::{self, Prepared};
@@ -44,7 +44,7 @@ enum Done {
 
 pub struct Batch<'a> {
     shared: &'a Arc<Shared>,
-    member: MemberId,
+    witness: memory::Witness,
     origin: OriginId,
     replica: &'a mut Replica,
     author: &'a mut Author,
@@ -104,8 +104,9 @@ impl Storage for Batch<'_> {
     fn apply_together(&mut self, txns: &[Txn]) -> Result<bool, Error> {
         let rows: Vec<_> = txns.iter().map(|txn| (txn.stamp(), txn.rows())).collect();
         // Nothing could be retracted from under a note.
-        let is_apart =
-            |txn: &Txn| self.room.postpones(txn.stamp()) || self.note_of_regained(txn).is_some();
+        let is_apart = |txn: &Txn| {
+            self.room.postpones(txn.stamp()) || memory::regained(txn, self.replica).is_some()
+        };
         if self.is_full || txns.iter().any(is_apart) {
             return Ok(false);
         }
@@ -128,9 +129,10 @@ impl Storage for Batch<'_> {
         if self.prepared.is_some() {
             note_locks(&mut self.replica.db, &self.replica.fleet_state, txn);
         }
-        let note = self.note_of_regained(txn).unwrap_or_default();
+        let note = self.witness.note_for(txn, self.replica, || self.shared.time_of_day())?;
+        let note = note.unwrap_or_default();
         self.replica.record(txn, &note)?;
-        replies::save(&mut self.replica.db, &note)
+        self.replica.save_note(&note)
     }
 
     fn author(&mut self, mut draft: Control) -> Option<Txn> {
@@ -185,7 +187,7 @@ impl Storage for Batch<'_> {
                         .schema_change()
                         .is_some_and(|it| self.replica.db.is_heavy_change(it.0))
             }
-            _ => peer::are_many(txn.rows()) && self.note_of_regained(txn).is_none(),
+            _ => peer::are_many(txn.rows()) && memory::regained(txn, self.replica).is_none(),
         }
     }
 
@@ -244,15 +246,15 @@ impl Storage for Batch<'_> {
 impl<'a> Batch<'a> {
     pub fn new(
         shared: &'a Arc<Shared>,
-        (member, origin): (MemberId, OriginId),
+        witness: memory::Witness,
         replica: &'a mut Replica,
         author: &'a mut Author,
         room: &'a mut Room,
     ) -> Self {
         Self {
             shared,
-            member,
-            origin,
+            witness,
+            origin: witness.origin,
             replica,
             author,
             room,
@@ -275,10 +277,6 @@ impl<'a> Batch<'a> {
 
     fn link(&self) -> Link {
         Link::new(self.shared, self.origin)
-    }
-
-    fn note_of_regained(&self, txn: &Txn) -> Option<Vec<u8>> {
-        replies::note_of_regained(&self.replica.fleet_state, self.member, txn)
     }
 
     fn carry_out(&mut self, txn: &Txn) -> Result<u64, meshrow_store::Error> {
@@ -309,7 +307,7 @@ impl<'a> Batch<'a> {
     }
 
     fn run_write(&mut self, work: Work, terms: &Terms) -> Result<Done, Error> {
-        let Replica { db, fleet_state, .. } = &mut *self.replica;
+        let Replica { db, fleet_state, key_memory, .. } = &mut *self.replica;
         if !work.may_pass() && self.shared.queue.lock().aside.is_some() {
             return Ok(Done::Later(work));
         }
@@ -320,6 +318,12 @@ impl<'a> Batch<'a> {
             && let Some(earlier) = key.earlier_reply(work.statements(), db, fleet_state)?
         {
             return Ok(earlier.map_or_else(Done::Refused, |it| Done::Written(it, None)));
+        }
+        if let Some(key) = key
+            && let Err(error) =
+                key.check_new(key_memory.as_ref(), self.shared.time_of_day(), fleet_state)
+        {
+            return Ok(Done::Refused(error));
         }
         let causes_of = |token| fleet_state.causes(token, |dep| self.author.follows(dep));
         let causes: Option<Vec<_>> = match &work {
@@ -380,7 +384,7 @@ impl<'a> Batch<'a> {
             Err(meshrow_store::Error::Client(error)) => return Ok(Done::Refused(error)),
             other => other?,
         };
-        let Replica { db, fleet_state, .. } = &mut *self.replica;
+        let Replica { db, fleet_state, .. } = &*self.replica;
         let changed = !local.rows.is_empty();
         let found = match changed {
             true if terms.is_blind => None,
@@ -423,7 +427,7 @@ impl<'a> Batch<'a> {
             replies::save(fork, &note)?;
             fork.commit()?;
         } else {
-            replies::save(db, &note)?;
+            self.replica.save_note(&note)?;
         }
         self.replica.record(&txn, &note)?;
         self.rows += local.row_count;

@@ -21,6 +21,7 @@ use parking_lot::MutexGuard;
 
 use self::lone_client::LoneClient;
 use crate::client::aside;
+use crate::client::replies::memory::Witness;
 use crate::directory::identity::Identity;
 use crate::large::indexes::Builder;
 use crate::threads::shared::Shared;
@@ -57,6 +58,7 @@ pub struct Writer<'a> {
     pub member: MemberId,
     pub origin: OriginId,
     pub replica: Replica,
+    pub witness: Witness,
     /// Set by a task to end this origin and open the directory again.
     pub restart: bool,
     pub room: Room,
@@ -92,6 +94,7 @@ impl<'a> Writer<'a> {
             shared,
             member,
             origin,
+            witness: Witness { origin, is_latest: assurance.covers(&replica.fleet_state) },
             replica,
             restart: false,
             room: Room::default(),
@@ -124,13 +127,13 @@ impl<'a> Writer<'a> {
             let has_jobs = self.wait()? && self.keep_room()?;
             *self.shared.busy_since.lock() = Some(Instant::now());
             if has_jobs {
-                let Self { shared, member, origin, replica, author, room, .. } = self;
+                let Self { shared, member, witness, replica, author, room, .. } = self;
                 let format = replica.fleet_state.format();
                 let (began, mut queue) = (now(), shared.queue.lock());
                 let is_alone = queue.schedule.jobs() == 1 && queue.schedule.has_only_new_writes();
                 queue.gathering.before_batch(began);
                 drop(queue);
-                Batch::new(shared, (*member, *origin), replica, author, room).run()?;
+                Batch::new(shared, *witness, replica, author, room).run()?;
                 let ended = now();
                 shared.queue.lock().gathering.after_batch(ended);
                 self.lone_client.after_batch(began, ended, is_alone);

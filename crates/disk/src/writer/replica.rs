@@ -4,7 +4,7 @@
 //! that often, so it is saved now and then with its own position, and the log supplies the rest.
 
 use meshrow_core::control::{Control, Decree};
-use meshrow_core::fleet_state::FleetState;
+use meshrow_core::fleet_state::{FleetState, KeyMemory};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Position};
 use meshrow_store::{Commit, Database, DirectInstall};
@@ -12,7 +12,6 @@ use rusqlite::Connection;
 
 use crate::Error;
 use crate::client::replies;
-use crate::client::replies::used::UsedKeys;
 use crate::directory::fleet_state_tail::FleetStateTail;
 use crate::directory::saved_fleet_state::SavedFleetState;
 use crate::large::Ready;
@@ -65,6 +64,7 @@ impl Bookmarks {
         } else if fleet_state.has_format_4() {
             db.tidy_schema(meshrow_schema::Guarding::Format4)?;
         }
+        replies::listed::retire(db, fleet_state)?;
         FleetStateTail::clear(db)?;
         db.put_meta(FLEET_STATE, &saved.encode()?)?;
         Ok(db.put_meta(APPLIED, &postcard::to_stdvec(&position)?)?)
@@ -91,19 +91,20 @@ pub struct Replica {
     /// Whether the next commit saves the fleet state.
     save: bool,
     tail: FleetStateTail,
-    /// Those of the open batch.
-    pub keys: UsedKeys,
+    /// What the file has, with the open batch.
+    pub key_memory: Option<KeyMemory>,
     /// A large transaction that waits for its batch.
     pub prepared: Option<Prepared>,
 }
 
 impl Replica {
     /// `bookmarks` are the SQLite file's.
-    pub fn new(db: Database, log: Log, bookmarks: Bookmarks) -> Self {
+    pub fn new(db: Database, log: Log, bookmarks: Bookmarks) -> Result<Self, Error> {
         let Bookmarks { applied, saved } = bookmarks;
         // The tail starts anew, and so must start at a saved fleet state.
         let (save, tail) = (saved.position != log.end(), FleetStateTail::default());
-        Self {
+        Ok(Self {
+            key_memory: replies::memory::load(db.connection())?,
             db,
             log,
             fleet_state: saved.fleet_state,
@@ -111,9 +112,8 @@ impl Replica {
             saved: saved.position,
             save,
             tail,
-            keys: UsedKeys::default(),
             prepared: None,
-        }
+        })
     }
 
     /// Joins a SQLite file that holds exactly `fleet_state` to a new log.
@@ -122,7 +122,7 @@ impl Replica {
         Bookmarks::write(&mut db, &log, &fleet_state)?;
         db.commit()?;
         let saved = SavedFleetState { log_id: log.id(), position: log.end(), fleet_state };
-        Ok(Self::new(db, log, Bookmarks { applied: saved.position, saved }))
+        Self::new(db, log, Bookmarks { applied: saved.position, saved })
     }
 
     pub fn applied(&self) -> Position {
@@ -161,17 +161,15 @@ impl Replica {
         );
         self.log.append(id, &txn.encoded(), note)?;
         self.tail.add(txn);
-        self.list_key(txn, note)?;
         // With this, the saved fleet state always has the file's own schema and prune point.
         self.save |= self.fleet_state.apply(txn).is_some();
         Ok(())
     }
 
-    /// Adds the key of the next transaction to the fleet's list. Call it before saving its note.
-    pub fn list_key(&mut self, txn: &Txn, note: &[u8]) -> Result<(), Error> {
-        self.keys.note(&self.fleet_state, txn);
-        if replies::inherits(note) {
-            self.keys.save(&mut self.db, self.fleet_state.clock())?;
+    /// Keeps a log record's note, if it has one, in the open batch.
+    pub fn save_note(&mut self, note: &[u8]) -> Result<(), Error> {
+        if let Some(memory) = replies::save(&mut self.db, note)? {
+            self.key_memory = Some(memory);
         }
         Ok(())
     }
@@ -187,7 +185,6 @@ impl Replica {
                 self.tail.write(&mut self.db, (id, self.saved), self.applied..end)?;
                 self.db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
             }
-            self.keys.save(&mut self.db, self.fleet_state.clock())?;
             Ok(self.db.write_ahead()?)
         })
     }
@@ -205,7 +202,6 @@ impl Replica {
     /// Commits a batch that has applied the log up to `position`, and saves the fleet state.
     pub fn commit_with_fleet_state(&mut self, position: Position) -> Result<(), Error> {
         Bookmarks::write_at(&mut self.db, self.log.id(), position, &self.fleet_state)?;
-        self.keys.save(&mut self.db, self.fleet_state.clock())?;
         self.save = true;
         self.commit_at(position)?;
         // The tail is not told of what is replayed, so the commit of the rest must save the fleet
@@ -230,10 +226,10 @@ impl Replica {
         let (position, fork) = (self.log.end(), &mut ready.staged.db);
         assert_eq!(self.log.reader().end(), position, "a batch is shown only once it is synced");
         fork.begin()?;
-        self.keys.save(fork, self.fleet_state.clock())?;
         Bookmarks::write(fork, &self.log, &self.fleet_state)?;
         fork.commit()?;
         ready.show(&mut self.db, news)?;
+        self.key_memory = replies::memory::load(self.db.connection())?;
         self.tail.end_batch();
         (self.applied, self.saved, self.save) = (position, position, false);
         Ok(())
@@ -291,6 +287,7 @@ impl Replica {
     }
 
     fn carry_on(&mut self, fleet_state: FleetState, recent: &[Txn]) -> Result<(), Error> {
+        self.key_memory = replies::memory::load(self.db.connection())?;
         (self.fleet_state, self.applied, self.saved) =
             (fleet_state, self.log.end(), self.log.end());
         for txn in recent.iter().filter(|txn| self.fleet_state.contains(txn.id())) {

@@ -12,7 +12,6 @@ use meshrow_core::ids::OriginId;
 use meshrow_log::Position;
 
 use crate::Error;
-use crate::client::replies::spare;
 use crate::directory::identity::Identity;
 use crate::writer::Writer;
 
@@ -80,9 +79,7 @@ impl Writer<'_> {
         let (db, log) = (&self.replica.db, &self.replica.log);
         let (make_durable, trim) = (db.make_durable_later()?, log.trim_later(position));
         let (shared, origin, log) = (self.shared.clone(), self.origin, log.reader().clone());
-        let fleet = self.replica.fleet_state.fleet();
         let work = move || {
-            spare::refresh(&shared.db_path, fleet);
             let outcome = make_durable()
                 .map_err(Error::from)
                 .and_then(|()| Ok(shared.trimming.try_write().map_or(Ok(()), |_alone| trim())?));
@@ -107,7 +104,6 @@ impl Writer<'_> {
         };
         let Some(position) = position else { return Ok(()) };
         Identity::save(self.dir, self.member, &mut self.replica)?;
-        spare::refresh(&self.shared.db_path, self.replica.fleet_state.fleet());
         self.replica.trim(position)
     }
 }

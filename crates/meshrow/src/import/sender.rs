@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::Result;
-use meshrow_client::{Client, Statement};
+use meshrow_client::{Client, Code, Error, Statement, WriteOptions};
 use tokio::task::JoinHandle;
 
 const UNDER_WAY: usize = 6;
@@ -65,11 +65,18 @@ impl<'a> Sender<'a> {
 }
 
 async fn insert(client: Client, statements: Vec<Statement>) -> Result<()> {
-    let mut tries = 0;
+    let (mut tries, mut options) = (0, WriteOptions::default());
     loop {
         tries += 1;
-        match client.execute(&statements).await {
-            Err(error) if error.is_retryable() && tries < MAX_TRIES => {
+        let outcome = client.execute_keyed(&statements, &mut options).await;
+        let is_reply_lost = |error: &Error| {
+            matches!(error, Error::Interrupted { .. }) || error.code() == Some(Code::UnknownOutcome)
+        };
+        let may_repeat = |error: &Error| {
+            error.is_retryable() || options.idempotency_key.is_some() && is_reply_lost(error)
+        };
+        match outcome {
+            Err(error) if may_repeat(&error) && tries < MAX_TRIES => {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
             outcome => return Ok(outcome.map(drop)?),

@@ -144,7 +144,8 @@ fn most_voters_that_answered_from_images_keep_their_seats_and_can_replay_their_w
     }
     launch(&fleet, "n0,n1");
     node.await_health();
-    let insert = || node.write_keyed("once", "", "INSERT INTO items VALUES (2, 'stranded')");
+    let key = meshrow_client::new_key();
+    let insert = || node.write_keyed(&key, "", "INSERT INTO items VALUES (2, 'stranded')");
     insert().ok();
     launch(&fleet, "n2");
     for node in fleet.all() {

@@ -1,19 +1,52 @@
-//! Keyed writes that are repeated after their node's disk was rolled back.
+//! Keyed writes that are repeated after their node's disk was rolled back or replaced.
+
+mod random;
 
 use std::fs;
-use std::os::unix::fs::{FileExt, symlink};
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, SystemTime};
 
+use meshrow_client::new_key;
 use serde_json::json;
 
 use crate::catch_up::{counter, write_much};
 use crate::damage::write_until_both_logs_are_cut;
-use crate::harness::{BINARY, TestFleet, converges, eventually};
+use crate::harness::{Http, Reply, TestFleet, converges, eventually};
 use crate::joining::{dir, mark_of, run, secret, take_image};
 use crate::members::await_voters;
 use crate::process::Process;
 
 const INSERT: &str = "INSERT INTO items VALUES (0, 0)";
 const RAISE: &str = "UPDATE items SET value = value + 1 WHERE id = 0";
+
+const ADD: &str = "INSERT INTO items VALUES (random(), 0)";
+const STRICT: &str = "strict=true&timeout=90";
+
+/// A UUIDv7 from a clock that is this many milliseconds fast.
+fn key_ahead_by(millis: i64) -> String {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let time = format!("{:012x}", now + millis);
+    format!("{}-{}{}", &time[..8], &time[8..], &new_key()[13..])
+}
+
+#[track_caller]
+fn assert_unjudged(node: &Http, key: &str) {
+    let reply = node.write_keyed(key, "", RAISE);
+    assert_ne!(reply.status, 200, "it ran again");
+    reply.refused(409, "conflict", "cannot tell whether it has run before");
+}
+
+/// A node that has booted takes a bare key only after a seal.
+pub fn write_once_judged(node: &Http, key: &str, params: &str, sql: &str) -> Reply {
+    let mut last = None;
+    eventually("the node can judge the key", || {
+        !last
+            .insert(node.write_keyed(key, params, sql))
+            .body
+            .contains("yet to hear from every member")
+    });
+    last.unwrap()
+}
 
 fn log_bytes(fleet: &TestFleet, name: &str) -> u64 {
     let files = dir(fleet, name).join("log").read_dir().unwrap();
@@ -56,26 +89,33 @@ fn rolled_back_past_two_keys(
 /// More than a log keeps.
 const BEYOND_THE_LOGS: u64 = 100;
 
-fn assert_knows_both_keys(fleet: &TestFleet) {
+#[test]
+fn a_disk_that_was_rolled_back_learns_all_its_keys_though_a_snapshot_would_be_quicker() {
+    let fleet = rolled_back_past_two_keys(30, 0, |_| {});
     let node = fleet.n(2);
     for key in ["early", "late"] {
         node.write_keyed(key, "", RAISE).refused(409, "conflict", "committed already");
     }
-    node.write_keyed("new", "", RAISE).ok();
+    write_once_judged(&node, "new", "", RAISE).ok();
     assert_eq!(node.rows("SELECT value FROM items WHERE id = 0"), json!([[3]]));
     fleet.n(0).write_keyed("early", "", RAISE).ok();
 }
 
 #[test]
-fn a_disk_that_was_rolled_back_learns_all_its_keys_though_a_snapshot_would_be_quicker() {
-    assert_knows_both_keys(&rolled_back_past_two_keys(30, 0, |_| {}));
-}
-
-#[test]
-fn a_disk_that_was_rolled_back_beyond_the_logs_learns_all_its_keys_from_a_snapshot() {
-    assert_knows_both_keys(&rolled_back_past_two_keys(BEYOND_THE_LOGS, 1, |fleet| {
+fn a_disk_that_was_rolled_back_beyond_the_logs_runs_only_keys_that_are_younger() {
+    let compact = |fleet: &TestFleet| {
         (0..2).for_each(|peer| drop(fleet.n(peer).post("/v1/compact", "").ok()));
-    }));
+    };
+    let fleet = rolled_back_past_two_keys(BEYOND_THE_LOGS, 1, compact);
+    let (node, old) = (fleet.n(2), key_ahead_by(-60_000));
+    for _ in 0..2 {
+        for key in ["early", "late", "new", &old] {
+            write_once_judged(&node, key, "", RAISE).refused(409, "conflict", "cannot tell");
+        }
+        node.write_keyed(&new_key(), "", RAISE).ok();
+        fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
+    }
+    assert_eq!(node.rows("SELECT value FROM items WHERE id = 0"), json!([[4]]));
 }
 
 /// Changes the file of a stopped node.
@@ -86,41 +126,11 @@ fn edit(fleet: &TestFleet, name: &str, statements: &[&'static str]) {
     db.commit().and_then(|()| db.close()).unwrap();
 }
 
-/// Stands in for a million keyed writes on the peers.
-fn fill_the_lists_of_keys(fleet: &TestFleet) {
-    for peer in ["n0", "n1"] {
-        fleet.stop(peer).unwrap();
-        let add = "INSERT INTO _meshrow_keys
-                   SELECT coalesce(max(total), 0) + 1000, zeroblob(12000) FROM _meshrow_keys";
-        edit(fleet, peer, &[add; 1000]);
-        fleet.start(peer).unwrap();
-    }
-    let token = fleet.n(0).write_keyed("last", "", "INSERT INTO items VALUES (-1, 0)").token();
-    fleet.n(1).rows_after(&token, "SELECT 1");
-}
-
 #[test]
-fn a_disk_that_was_rolled_back_beyond_the_list_of_keys_runs_no_key_that_it_cannot_judge() {
-    let fleet = rolled_back_past_two_keys(BEYOND_THE_LOGS, 1, fill_the_lists_of_keys);
-    let node = fleet.n(2);
-    for _ in 0..2 {
-        node.write_keyed("early", "", RAISE).refused(409, "conflict", "cannot tell a new key");
-        fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
-    }
-    let token = node.write(RAISE).token();
-    assert_eq!(fleet.n(0).rows_after(&token, "SELECT value FROM items WHERE id = 0"), json!([[3]]));
-    fleet.n(0).write_keyed("new", "", RAISE).ok();
-    fleet.wipe("n2").unwrap();
-    node.await_health();
-    node.write_keyed("new", "", RAISE).ok();
-}
-
-#[test]
-fn a_node_that_was_only_away_beyond_the_list_of_keys_takes_new_ones() {
+fn a_node_that_was_only_away_takes_bare_keys_after_its_snapshot() {
     let fleet = TestFleet::up(3, 1);
     fleet.n(2).write_keyed("own", "strict=true&timeout=90", "INSERT INTO items VALUES (0, 0)").ok();
     fleet.kill("n2").unwrap();
-    fill_the_lists_of_keys(&fleet);
     write_until_both_logs_are_cut(&fleet, [0, 1]);
     fleet.start("n2").unwrap();
     fleet.n(2).await_health();
@@ -141,15 +151,18 @@ fn a_node_that_comes_back_as_a_new_member_runs_none_of_its_keys_again() {
     fs::remove_dir_all(&home).and_then(|()| fs::rename(&copy, &home)).unwrap();
     fleet.start("n2").unwrap();
     node.write_keyed("early", "", RAISE).refused(409, "conflict", "committed already");
-    node.write_keyed("late", "strict=true&timeout=90", RAISE).ok();
+    let late = new_key();
+    node.write_keyed(&late, STRICT, RAISE).ok();
     fleet.wipe("n2").unwrap();
     node.await_health();
     fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
-    assert_knows_both_keys(&fleet);
+    ["early", &late].into_iter().for_each(|key| assert_unjudged(&node, key));
+    node.write_keyed(&new_key(), "", RAISE).ok();
+    assert_eq!(node.rows("SELECT value FROM items WHERE id = 0"), json!([[3]]));
 }
 
 #[test]
-fn a_rolled_back_node_knows_the_keys_that_it_used_under_another_name() {
+fn a_rolled_back_node_runs_no_key_again_that_it_used_under_another_name() {
     let fleet = TestFleet::up(3, 1);
     let (node, home, image) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("image"));
     await_voters(&fleet, 3);
@@ -167,58 +180,166 @@ fn a_rolled_back_node_knows_the_keys_that_it_used_under_another_name() {
     fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
     write_until_both_logs_are_cut(&fleet, [0, 1]);
     fleet.start("n2").unwrap();
-    node.write_keyed("own", "", RAISE).refused(409, "conflict", "committed already");
+    assert_unjudged(&node, "own");
 }
 
 #[test]
-fn a_replaced_disk_learns_a_key_that_a_snapshot_brings_after_its_first_start() {
-    let fleet = TestFleet::up(7, 1);
-    await_voters(&fleet, 7);
-    let node = fleet.n(6);
-    fleet.converge();
-    fleet.partition("n4,n5,n6").unwrap();
-    let token = node.write_keyed("own", "", "INSERT INTO items VALUES (-1, 0)").token();
-    (4..6).for_each(|peer| _ = fleet.n(peer).rows_after(&token, "SELECT 1"));
-    fleet.kill("n4,n5,n6").and_then(|_| fleet.heal()).unwrap();
-    fleet.partition("n4,n5").and_then(|_| fleet.start("n4,n5")).unwrap();
-    // The seeds that the fleet would draw for it may be the two that are cut off.
-    let [peer, seed] = ["n6", "n0"].map(|it| fleet.node(it).unwrap().peer.to_string());
-    let links = format!("--links={}", fleet.dir().join("links.toml").display());
-    let flags: [&str; 7] = [&secret(&fleet), &links, "--name=n6", "--peer", &peer, "--seed", &seed];
-    let replaced = Process::start(&fleet.dir().join("empty"), &flags);
-    let node = &replaced.http;
-    node.await_health();
-    write_until_both_logs_are_cut(&fleet, [4, 5]);
-    fleet.heal().unwrap();
-    converges("it has the write", || {
-        let reply = node.query("", "SELECT count(*) FROM items WHERE id = -1");
-        reply.status == 200 && reply.rows() == json!([[1]])
+fn no_strict_write_runs_again_while_its_copies_are_cut_off_from_a_new_disk_or_an_old_image() {
+    for is_image in [false, true] {
+        let fleet = TestFleet::up(7, 1);
+        let (node, home, image) = (fleet.n(6), dir(&fleet, "n6"), fleet.dir().join("image"));
+        let (mark, keys) = (mark_of(&node), ["own".into(), new_key()]);
+        fleet.converge();
+        take_image(&fleet, "n6", &image);
+        fleet.partition("n4,n5,n6").unwrap();
+        let tokens = keys.each_ref().map(|key| node.write_keyed(key, STRICT, ADD).token());
+        // A restart drops the pushes that they have queued.
+        fleet.kill("n4,n5,n6").and_then(|_| fleet.heal()).unwrap();
+        fleet.partition("n4,n5").and_then(|_| fleet.start("n4,n5")).unwrap();
+        fs::remove_file(mark).and_then(|()| fs::remove_dir_all(&home)).unwrap();
+        if is_image {
+            fs::rename(&image, &home).unwrap();
+        }
+        // The seeds that the fleet would draw for it may be the two that are cut off.
+        let [peer, seed] = ["n6", "n0"].map(|it| fleet.node(it).unwrap().peer.to_string());
+        let links = format!("--links={}", fleet.dir().join("links.toml").display());
+        let flags: [&str; 7] =
+            [&secret(&fleet), &links, "--name=n6", "--peer", &peer, "--seed", &seed];
+        for _ in 0..2 {
+            let mut again = Process::start(&home, &flags);
+            again.http.await_health();
+            for key in &keys {
+                eventually("it is refused for good", || {
+                    let status = again.http.write_keyed(key, "", ADD).status;
+                    assert_ne!(status, 200, "it ran again");
+                    status == 409
+                });
+            }
+            again.http.write_keyed(&new_key(), "", RAISE).ok();
+            again.terminate();
+        }
+        fleet.heal().unwrap();
+        converges("the fleet has each write once", || fleet.n(0).count() == 2);
+        assert_eq!(fleet.n(0).rows_after(&tokens[1], "SELECT count(*) FROM items"), json!([[2]]));
+    }
+}
+
+#[test]
+fn a_node_takes_bare_keys_after_a_restart_at_once_and_after_a_boot_once_all_have_reported() {
+    let fleet = TestFleet::up(5, 1);
+    let (node, mark) = (fleet.n(2), mark_of(&fleet.n(2)));
+    let first = node.write_keyed("first", STRICT, ADD).token();
+    fleet.kill("n2,n4").and_then(|_| fleet.start("n2")).unwrap();
+    node.write_keyed("second", "", ADD).ok();
+    fleet.kill("n2").unwrap();
+    fs::remove_file(mark).unwrap();
+    fleet.start("n2").unwrap();
+    assert_eq!(node.write_keyed("first", "", ADD).token(), first);
+    eventually("it names the absent member", || {
+        let reply = node.write_keyed("third", "", ADD);
+        assert_ne!(reply.status, 200);
+        reply.status == 409 && reply.body.contains("start or retire n4 ")
     });
-    node.write_keyed("own", "", RAISE).refused(409, "conflict", "committed already");
+    fleet.start("n4").unwrap();
+    write_once_judged(&node, "third", "", ADD).ok();
 }
 
 #[test]
-fn a_directory_that_returns_knows_the_keys_that_its_node_used_on_an_empty_one() {
+fn a_key_from_a_fast_clock_runs_only_once_its_time_has_come_so_no_new_disk_runs_it_again() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(2);
+    node.write_keyed(&key_ahead_by(60_000), "", ADD).refused(409, "conflict", "ahead of this node");
+    let (began, key) = (SystemTime::now(), key_ahead_by(900));
+    node.write_keyed(&key, STRICT, ADD).ok();
+    assert!(began.elapsed().unwrap() >= Duration::from_millis(899));
+    fleet.wipe("n2").unwrap();
+    node.await_health();
+    assert_unjudged(&node, &key);
+    assert_eq!(node.count(), 1);
+}
+
+#[test]
+fn a_new_disk_whose_clock_is_slow_runs_no_key_again() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, key) = (fleet.n(2), new_key());
+    node.write_keyed(&key, STRICT, ADD).ok();
+    fleet.skew("n2", -3_600_000).and_then(|_| fleet.wipe("n2")).unwrap();
+    node.await_health();
+    eventually("it goes by its peers' time", || {
+        assert_ne!(node.write_keyed(&key, "", ADD).status, 200, "it ran again");
+        node.write_keyed(&new_key(), "", ADD).status == 200
+    });
+    assert_unjudged(&node, &key);
+}
+
+#[test]
+fn a_replaced_disk_takes_bare_keys_again_after_a_day() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.wipe("n2").unwrap();
+    fleet.n(2).await_health();
+    fleet.n(2).write_keyed("new", "", ADD).refused(409, "conflict", "1440 more minutes");
+    fleet.skew("n0,n1,n2", 24 * 3_600_000).unwrap();
+    eventually("a day has passed", || fleet.n(2).write_keyed("new", "", ADD).status == 200);
+}
+
+#[test]
+fn a_node_with_a_new_name_takes_bare_keys_though_its_directory_is_a_copy_of_a_peers() {
+    let fleet = TestFleet::up(3, 1);
+    let (copy, seed) = (fleet.dir().join("copy"), fleet.node("n0").unwrap().peer.to_string());
+    fleet.n(1).write_keyed("donor", STRICT, ADD).ok();
+    fleet.stop("n1").unwrap();
+    run("cp", "-aT", &dir(&fleet, "n1"), &copy);
+    fleet.start("n1").unwrap();
+    for (home, name) in [(copy, "--name=copy"), (fleet.dir().join("empty"), "--name=empty")] {
+        let joiner = Process::start(&home, &[&secret(&fleet), name, "--seed", &seed]);
+        joiner.http.await_health();
+        joiner.http.write_keyed("new", "", ADD).ok();
+    }
+}
+
+#[test]
+fn a_key_that_carries_its_time_is_refused_once_it_has_been_dropped_for_its_age() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, old) = (fleet.n(0), new_key());
+    node.write_keyed(&old, "", ADD).ok();
+    fleet.stop("n0").unwrap();
+    // Stands in for that many later keys.
+    edit(&fleet, "n0", &["INSERT INTO _meshrow_replies VALUES (200001, 'later', x'')"]);
+    fleet.start("n0").unwrap();
+    let is_dropped = || {
+        (0..100).for_each(|_| drop(node.write_keyed(&new_key(), "", RAISE).ok()));
+        node.write_keyed(&old, "", ADD).status == 409
+    };
+    eventually("it is dropped", || is_dropped() || node.count() > 1);
+    fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
+    assert_unjudged(&node, &old);
+    node.write_keyed("bare", "", ADD).ok();
+    assert_eq!(node.count(), 2);
+}
+
+#[test]
+fn a_directory_that_returns_runs_no_key_again_that_its_node_used_on_an_empty_one() {
     for needs_snapshot in [false, true] {
         let fleet = TestFleet::up(3, 1);
         let (node, home, old) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("old"));
         fleet.stop("n2").unwrap();
         fs::rename(&home, &old).unwrap();
         fleet.start("n2").unwrap();
-        node.write_keyed("own", "strict=true&timeout=90", INSERT).ok();
+        let own = new_key();
+        node.write_keyed(&own, STRICT, INSERT).ok();
         fleet.stop("n2").unwrap();
         fs::remove_dir_all(&home).and_then(|()| fs::rename(&old, &home)).unwrap();
         if needs_snapshot {
             write_until_both_logs_are_cut(&fleet, [0, 1]);
         }
         fleet.start("n2").unwrap();
-        node.write_keyed("own", "", RAISE).refused(409, "conflict", "committed already");
+        let words = if needs_snapshot { "cannot tell" } else { "committed already" };
+        node.write_keyed(&own, "", RAISE).refused(409, "conflict", words);
     }
 }
 
 #[test]
-#[should_panic(expected = "it ran again")]
-fn known_issue_an_empty_directory_runs_a_key_again_that_only_the_absent_one_has() {
+fn an_empty_directory_runs_no_key_again_that_only_the_absent_one_has() {
     let fleet = TestFleet::up(3, 1);
     let (node, home, old) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("old"));
     let insert = "INSERT INTO items VALUES (random(), 0)";
@@ -228,13 +349,13 @@ fn known_issue_an_empty_directory_runs_a_key_again_that_only_the_absent_one_has(
     fleet.kill("n2").and_then(|_| fleet.start("n0,n1")).unwrap();
     fs::rename(&home, &old).unwrap();
     fleet.start("n2").unwrap();
-    let second = node.write_keyed("own", "strict=true&timeout=90", insert).token();
-    fleet.n(0).rows_after(&second, "SELECT 1");
+    assert_unjudged(&node, "own");
     fleet.stop("n2").unwrap();
     fs::remove_dir_all(&home).and_then(|()| fs::rename(&old, &home)).unwrap();
     fleet.start("n2").unwrap();
     let count = fleet.n(0).rows_after(&first, "SELECT count(*) FROM items");
     assert_eq!(count, json!([[1]]), "it ran again");
+    assert_eq!(node.write_keyed("own", "", insert).token(), first);
 }
 
 #[test]
@@ -253,156 +374,23 @@ fn a_node_that_joins_a_new_fleet_inherits_no_key_of_the_old_one() {
     joiner.http.write_keyed("own", "", RAISE).ok();
 }
 
-/// Repeats a key once both files that had it were damaged. The node is down `meanwhile`.
-fn repeat_after_damage(meanwhile: fn(&TestFleet)) -> TestFleet {
+#[test]
+fn a_node_that_has_lost_its_keys_with_a_damaged_file_runs_none_again() {
     let fleet = TestFleet::up(3, 1);
-    fleet.n(2).write_keyed("own", "strict=true&timeout=90", INSERT).ok();
+    let (node, keys) = (fleet.n(2), ["own".into(), new_key()]);
+    keys.iter().for_each(|key| drop(node.write_keyed(key, STRICT, ADD).ok()));
     write_until_both_logs_are_cut(&fleet, [2, 0]);
     fleet.converge();
     fleet.stop("n2").unwrap();
-    for name in ["data.db", "replies.db"] {
-        let file = fs::File::options().write(true).open(dir(&fleet, "n2").join(name)).unwrap();
-        file.write_all_at(&[0; 4096], 0).unwrap();
-    }
-    meanwhile(&fleet);
+    let file = fs::File::options().write(true).open(dir(&fleet, "n2").join("data.db")).unwrap();
+    file.write_all_at(&[0; 4096], 0).unwrap();
     fleet.start("n2").unwrap();
-    assert_eq!(fleet.n(2).write_keyed("own", "", RAISE).status, 409, "it ran again");
-    fleet
+    keys.iter().for_each(|key| assert_unjudged(&node, key));
+    node.write_keyed(&new_key(), "", RAISE).ok();
 }
 
 #[test]
-fn a_node_that_has_lost_both_copies_of_its_keys_takes_them_from_the_list() {
-    repeat_after_damage(|_| {}).n(2).write_keyed("new", "", RAISE).ok();
-}
-
-#[test]
-fn no_key_runs_again_if_both_copies_are_damaged_and_it_has_left_the_list() {
-    repeat_after_damage(fill_the_lists_of_keys).n(2).write_keyed("new", "", RAISE).ok();
-}
-
-#[test]
-fn a_new_member_runs_no_key_again_that_has_left_the_list() {
-    let fleet = TestFleet::up(3, 1);
-    fleet.n(2).write_keyed("own", "strict=true&timeout=90", "INSERT INTO items VALUES (0, 0)").ok();
-    write_until_both_logs_are_cut(&fleet, [0, 1]);
-    fill_the_lists_of_keys(&fleet);
-    fleet.wipe("n2").unwrap();
-    fleet.n(2).await_health();
-    assert_ne!(fleet.n(2).write_keyed("own", "", RAISE).status, 200, "it ran again");
-}
-
-/// The first key is still among its node's latest 200,000, but ten other nodes have used as many.
-fn use_keys_beyond_the_share(fleet: &TestFleet) {
-    let add = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1000),
-               own(name) AS (SELECT hex(substr(entries, 1, 4)) FROM _meshrow_keys WHERE total = 1)
-               INSERT INTO _meshrow_keys SELECT (SELECT max(total) FROM _meshrow_keys) + 1000,
-                   unhex(group_concat(iif(i % 11, printf('%08x', i % 11), name) || hex(randomblob(8)), ''))
-               FROM n, own";
-    for peer in ["n0", "n1"] {
-        fleet.stop(peer).unwrap();
-        edit(fleet, peer, &[add; 1200]);
-        fleet.start(peer).unwrap();
-    }
-    fill_the_lists_of_keys(fleet);
-}
-
-#[test]
-fn a_copy_of_a_peer_takes_new_keys_though_the_fleet_has_dropped_some_of_its_name() {
-    let fleet = TestFleet::up(3, 1);
-    fleet.n(2).write_keyed("own", "strict=true&timeout=90", INSERT).ok();
-    write_until_both_logs_are_cut(&fleet, [0, 1]);
-    use_keys_beyond_the_share(&fleet);
-    fleet.n(1).write_keyed("donor", "strict=true&timeout=90", RAISE).ok();
-    fleet.stop("n2").and_then(|_| fleet.stop("n1")).unwrap();
-    fs::remove_dir_all(dir(&fleet, "n2")).unwrap();
-    run("cp", "-aT", &dir(&fleet, "n1"), &dir(&fleet, "n2"));
-    fleet.start("n1").and_then(|_| fleet.start("n2")).unwrap();
-    fleet.n(2).await_health();
-    let reply = fleet.n(2).write_keyed("new", "", RAISE);
-    assert_eq!(reply.status, 200, "{}", reply.body);
-}
-
-/// n2 goes back to a copy of its own directory, in which these `edits` were made.
-fn assert_old_copy_refuses_a_dropped_key(edits: &[&'static str]) {
-    let fleet = TestFleet::up(3, 1);
-    let (node, home, old) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("old"));
-    node.write_keyed("first", "strict=true&timeout=90", INSERT).ok();
-    fleet.stop("n2").unwrap();
-    edit(&fleet, "n2", edits);
-    run("cp", "-aT", &home, &old);
-    fleet.start("n2").unwrap();
-    node.write_keyed("own", "strict=true&timeout=90", RAISE).ok();
-    write_until_both_logs_are_cut(&fleet, [0, 1]);
-    use_keys_beyond_the_share(&fleet);
-    fleet.stop("n2").unwrap();
-    fs::remove_dir_all(&home).and_then(|()| fs::rename(&old, &home)).unwrap();
-    fleet.start("n2").unwrap();
-    node.await_health();
-    let reply = node.write_keyed("own", "", RAISE);
-    assert_ne!(reply.status, 200, "it ran again");
-    reply.refused(409, "conflict", "cannot tell a new key");
-}
-
-#[test]
-fn a_nodes_own_old_copy_refuses_a_dropped_key_if_it_lacks_the_oldest_that_is_listed() {
-    assert_old_copy_refuses_a_dropped_key(&["DELETE FROM _meshrow_keys"]);
-}
-
-#[test]
-fn a_nodes_own_old_copy_refuses_a_dropped_key_though_its_own_list_has_an_older_one() {
-    assert_old_copy_refuses_a_dropped_key(&[]);
-}
-
-#[test]
-fn a_nodes_own_old_copy_refuses_a_dropped_key_though_it_has_no_replies() {
-    assert_old_copy_refuses_a_dropped_key(&["DELETE FROM _meshrow_replies"]);
-}
-
-#[test]
-fn a_damaged_node_refuses_unknown_keys_if_the_fleet_has_dropped_some_of_its_own() {
-    let fleet = repeat_after_damage(use_keys_beyond_the_share);
-    fleet.n(2).write_keyed("new", "", RAISE).refused(409, "conflict", "cannot tell a new key");
-    fleet.n(2).write(RAISE).ok();
-    fleet.n(0).write_keyed("new", "", RAISE).ok();
-}
-
-#[test]
-#[should_panic(expected = "it ran again")]
-fn known_issue_a_new_member_runs_a_key_again_that_is_beyond_its_share_of_the_older_keys() {
-    let fleet = TestFleet::up(3, 1);
-    fleet.n(2).write_keyed("own", "strict=true&timeout=90", INSERT).ok();
-    write_until_both_logs_are_cut(&fleet, [0, 1]);
-    use_keys_beyond_the_share(&fleet);
-    fleet.wipe("n2").unwrap();
-    fleet.n(2).await_health();
-    fleet.n(2).write_keyed("new", "", RAISE).ok();
-    assert_ne!(fleet.n(2).write_keyed("own", "", RAISE).status, 200, "it ran again");
-}
-
-#[test]
-#[ignore = "needs the fourth release's program"]
-fn a_new_member_runs_no_key_again_that_is_from_before_the_upgrade() {
-    let fourth = std::env::var("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set");
-    let temp = tempfile::tempdir().unwrap();
-    let program = temp.path().join("meshrow");
-    symlink(fs::canonicalize(fourth).unwrap(), &program).unwrap();
-    let fleet = TestFleet::of_program(program.to_str().unwrap(), 3, 1, &[]);
-    fleet.n(2).write_keyed("own", "strict=true&timeout=90", INSERT).ok();
-    fs::remove_file(&program).and_then(|()| symlink(BINARY, &program)).unwrap();
-    for name in ["n0", "n1", "n2"] {
-        fleet.stop(name).and_then(|_| fleet.start(name)).unwrap();
-    }
-    for node in fleet.all() {
-        eventually("the upgrade is complete", || node.status()["format"].as_u64() > Some(4));
-    }
-    fleet.wipe("n2").unwrap();
-    fleet.n(2).await_health();
-    assert_ne!(fleet.n(2).write_keyed("own", "", RAISE).status, 200, "it ran again");
-    fleet.n(2).write_keyed("new", "", RAISE).ok();
-}
-
-#[test]
-fn an_old_copy_of_a_directory_runs_no_key_again_that_has_left_the_list() {
+fn an_old_copy_of_a_directory_runs_no_key_again_after_its_peers_have_cut_their_logs() {
     // A snapshot of a larger file carries only the changes.
     for megabytes in [0, 60] {
         let fleet = TestFleet::up(3, 1);
@@ -412,47 +400,16 @@ fn an_old_copy_of_a_directory_runs_no_key_again_that_has_left_the_list() {
         fleet.stop("n2").unwrap();
         run("cp", "-aT", &home, &copy);
         fleet.start("n2").unwrap();
-        node.write_keyed("own", "strict=true&timeout=90", INSERT).ok();
+        let keys = ["own".into(), new_key()];
+        keys.iter().for_each(|key| drop(node.write_keyed(key, STRICT, ADD).ok()));
         fleet.kill("n2").unwrap();
         fs::remove_dir_all(&home).and_then(|()| fs::rename(&copy, &home)).unwrap();
         write_until_both_logs_are_cut(&fleet, [0, 1]);
-        fill_the_lists_of_keys(&fleet);
         fleet.start("n2").unwrap();
-        node.write_keyed("own", "", RAISE).refused(409, "conflict", "committed already");
-        node.write_keyed("new", "", RAISE).ok();
+        keys.iter()
+            .for_each(|key| drop(node.write_keyed(key, "", ADD).refused(409, "conflict", "")));
+        node.write_keyed(&new_key(), "", RAISE).ok();
     }
-}
-
-/// With enough such keys, those that it took back would push out all its replies.
-#[test]
-fn a_snapshot_gives_an_intact_node_back_no_key_that_it_has_dropped() {
-    let fleet = TestFleet::up(3, 1);
-    fleet.n(2).write_keyed("old", "strict=true&timeout=90", "INSERT INTO items VALUES (0, 0)").ok();
-    fleet.stop("n2").unwrap();
-    edit(&fleet, "n2", &["DELETE FROM _meshrow_keys", "DELETE FROM _meshrow_replies"]);
-    write_until_both_logs_are_cut(&fleet, [0, 1]);
-    fleet.start("n2").unwrap();
-    assert!(counter(&fleet.n(2), "snapshots_installed") > 0);
-    fleet.n(2).write_keyed("old", "", RAISE).ok();
-}
-
-#[test]
-fn a_node_that_catches_up_by_a_snapshot_can_pass_on_the_keys_of_writes_that_it_never_saw() {
-    let fleet = TestFleet::up(3, 1);
-    fleet.n(0).write("INSERT INTO items VALUES (0, 0)").ok();
-    fleet.converge();
-    fleet.partition("n2").unwrap();
-    fleet.n(2).write_keyed("own", "", RAISE).ok();
-    // The key comes after what waits to be pushed, and before what the logs keep.
-    write_much(&fleet.n(0), 0, 20);
-    fleet.n(0).write_keyed("theirs", "", RAISE).ok();
-    write_until_both_logs_are_cut(&fleet, [0, 1]);
-    fleet.heal().unwrap();
-    fleet.converge();
-    assert!(counter(&fleet.n(2), "snapshots_installed") > 0);
-    let file = rusqlite::Connection::open(dir(&fleet, "n2").join("data.db")).unwrap();
-    let keys = "SELECT sum(length(entries) / 12) FROM _meshrow_keys";
-    assert_eq!(file.query_row(keys, [], |row| row.get(0)), Ok(2));
 }
 
 #[test]
@@ -470,7 +427,7 @@ fn no_key_of_a_client_passes_for_a_marker_of_the_node() {
     fleet.start("n2").unwrap();
     node.await_health();
     node.write_keyed("meshrow-copy-of", "", RAISE).refused(409, "conflict", "committed already");
-    for key in ["meshrow-stranded-1", "meshrow-regained-1"] {
+    for key in ["meshrow-stranded-1", "meshrow-regained-1", "meshrow-regained-memory"] {
         node.write_keyed(key, "", RAISE).refused(400, "bad_request", "must not begin with");
     }
 }

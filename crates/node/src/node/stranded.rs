@@ -212,7 +212,7 @@ fn earlier_selves(
 }
 
 /// The names and ids of the members that a seal waits for, and that do not seem to run.
-fn absent_members(running: &Running) -> Vec<String> {
+pub(super) fn absent_members(running: &Running) -> Vec<String> {
     let up = running.engine.running_members();
     let absent = running.engine.fleet_state().unretired().filter(|(id, _)| !up.contains(id));
     absent.map(|(id, member)| format!("{} ({id})", member.member_info.name)).collect()

@@ -2,16 +2,19 @@
 
 use std::time::{Duration, Instant};
 
+use meshrow_api::words::some_of;
 use meshrow_api::{ApiError, Code, Statement, WriteReply};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::Micros;
+use meshrow_core::ids::{MILLI, Micros};
+use meshrow_core::timeline::AGREEMENT;
 use meshrow_core::token::Token;
-use meshrow_disk::Written;
+use meshrow_disk::{AWAITS_SEAL, Written, time_of_key};
 use meshrow_store::{Caller, Rehearsals, Script};
 use tokio::sync::Notify;
 
 use super::acknowledge::Saved;
 use super::cancel::Cancel;
+use super::stranded::absent_members;
 use super::{Node, aside_if, is_large};
 use crate::gate::Gate;
 
@@ -57,13 +60,44 @@ impl Node {
         let bytes = statements.iter().map(Statement::size).sum();
         // A key's fingerprint covers every byte of the statements.
         let slow = key.is_some() && is_large([bytes].into_iter());
+        if let Some(made) = key.as_deref().and_then(time_of_key) {
+            self.await_time(made).await;
+        }
         let statements = self.normalise(statements, &options.caller).await?;
         let submit = |run_time| {
             aside_if(slow, || {
                 self.0.disk.write_within(statements, key, run_time, options.after.clone())
             })
         };
-        self.save(options, &mut Cancel::default(), submit).await
+        match self.save(options, &mut Cancel::default(), submit).await {
+            Err(error) if error.code == Code::Conflict && error.error.contains(AWAITS_SEAL) => {
+                Err(self.explain_doubt(error).await)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// A key never runs before the time that it carries, so one from a clock that is a little fast waits.
+    async fn await_time(&self, made: Micros) {
+        let ahead = made.saturating_sub(self.0.disk.time_of_day());
+        if (1..=AGREEMENT).contains(&ahead) {
+            tokio::time::sleep(Duration::from_micros(ahead + MILLI)).await;
+        }
+    }
+
+    /// While every member runs, the seal that ends the doubt will soon come.
+    async fn explain_doubt(&self, refusal: ApiError) -> ApiError {
+        match self.0.engine.inspect(absent_members).await.unwrap_or_default() {
+            absent if absent.is_empty() => {
+                let error = format!("{}, or with the same key in a while", refusal.error);
+                ApiError::new(Code::NotReady, error)
+            }
+            absent => {
+                let error =
+                    format!("{}, or first start or retire {}", refusal.error, some_of(absent));
+                ApiError::new(Code::Conflict, error)
+            }
+        }
     }
 
     /// Like [`write`](Self::write), for a script. It takes no idempotency key. Waking the waiters

@@ -175,13 +175,6 @@ impl Position {
         Ok(self.page(pages)?.cell(self.here.cell).in_page(self.here.page)?.rowid)
     }
 
-    /// Goes to the lowest rowid in a tree, unless that is empty.
-    pub fn first_rowid(&mut self, pages: &mut impl Pages, tree: &Tree) -> Result<Option<i64>> {
-        self.find(pages, tree, &[ValueRef::Integer(i64::MIN)])?;
-        let page = self.page(pages)?;
-        (page.cells > 0).then(|| Ok(page.cell(0).in_page(self.here.page)?.rowid)).transpose()
-    }
-
     /// From where an index's key would be, goes to the entry after it. Says whether there is one.
     pub fn go_to_next(&mut self, pages: &mut impl Pages) -> Result<bool> {
         while self.here.cell >= self.page(pages)?.cells {

@@ -20,43 +20,19 @@ impl Editor {
         table.row(Entry { rowid, record: &self.records[0] }).map(Found::Row)
     }
 
-    /// Adds a row to a [queue](Table::load_queue), with a rowid that is `step` above the last. It declines a
-    /// key that is there already.
+    /// Adds a row to a [queue](Table::load_queue). It declines a key that is there already.
     pub fn append<'c>(
         &mut self,
         pages: &mut impl PagesMut,
         table: &Table,
-        step: i64,
         cells: impl Iterator<Item = (usize, ValueRef<'c>)> + Clone,
     ) -> Result<Outcome> {
-        let key: Option<ValueList> = if table.key_index.is_some() {
-            let part = |slot: &usize| cells.clone().find(|it| it.0 == *slot && step == 1);
-            table.key.iter().map(|slot| Some(part(slot)?.1)).collect()
-        } else {
-            let rowid = self.position.last_rowid(pages, &table.tree)?.checked_add(step);
-            [rowid.map(ValueRef::Integer)].into_iter().collect()
-        };
-        match key {
+        let part = |slot: &usize| Some(cells.clone().find(|it| it.0 == *slot)?.1);
+        match table.key.iter().map(part).collect::<Option<ValueList>>() {
             Some(key) if !self.position.find(pages, table.key_tree(), &key)? => {
                 self.upsert(pages, table, key.iter().copied(), cells)
             }
             _ => Ok(Outcome::Declined),
         }
-    }
-
-    /// Deletes a queue's rows whose rowids are below the last by `kept` or more. It may decline after some.
-    pub fn trim(&mut self, pages: &mut impl PagesMut, table: &Table, kept: i64) -> Result<Outcome> {
-        let last = self.position.last_rowid(pages, &table.tree)?;
-        let mut record = Vec::new();
-        while let Some(rowid) = self.position.first_rowid(pages, &table.tree)?
-            && last.saturating_sub(rowid) >= kept
-        {
-            self.position.read(pages, &mut record)?;
-            let row = table.row(Entry { rowid, record: &record })?;
-            if self.delete(pages, table, row.key())? != Outcome::Done {
-                return Ok(Outcome::Declined);
-            }
-        }
-        Ok(Outcome::Done)
     }
 }

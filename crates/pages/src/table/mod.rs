@@ -300,10 +300,6 @@ impl<'a> Row<'a> {
         self.table.columns.iter().zip(&self.slots).map(|(column, value)| column.shown(*value))
     }
 
-    pub(crate) fn key(&self) -> impl Iterator<Item = ValueRef<'a>> {
-        self.table.key.iter().map(|slot| self.slots[*slot])
-    }
-
     pub fn record(&self) -> &'a [u8] {
         self.record
     }

@@ -6,10 +6,9 @@
 //! snapshot's id plus the chunk's number.
 //!
 //! A snapshot of *changes* has no length in its offer, and ends with its first short chunk. It is
-//! those newest transactions, after their total length, from format 4 on the entries of
-//! `_meshrow_keys` after their 4-byte count (from format 5 on, followed by the 8-byte time up to
-//! which keys may be missing, and the blob of `_meshrow_older_keys` after its 8-byte length)
-//! and the schema's history after its 4-byte length, and
+//! those newest transactions, after their total length, before format 6 a list of keys that only
+//! 0.5.0 reads (12-byte entries after their 4-byte count, an 8-byte time, and a blob after its 8-byte
+//! length), and the schema's history after its 4-byte length, and
 //! then parts of about 128 KiB. That history is postcard: the schema's version, and the changes
 //! that led to it, newest first. A part is its heads and then its effects, each after a 4-byte
 //! length, and an empty part is the last. The effects are row effects with no key, and an insert

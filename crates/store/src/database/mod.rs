@@ -118,8 +118,6 @@ pub struct Database {
     run_by_key: u64,
     statements: HashMap<&'static str, Prepared>,
     queues: HashMap<&'static str, Plan>,
-    /// Those that the open batch has added to.
-    grown: Vec<&'static OwnQueue>,
     review: Review,
     direct: Direct,
     /// A scratch file has none.
@@ -255,7 +253,6 @@ impl Database {
             replica: Replica::new(Versions::sharing(&conn, &direct)?, &direct),
             statements: HashMap::default(),
             queues: HashMap::default(),
-            grown: Vec::new(),
             review: Review::default(),
             direct,
             checkpointer,
@@ -337,7 +334,6 @@ impl Database {
 
     fn finish_batch(&mut self) -> Result<()> {
         self.assert_in_batch();
-        self.trim_queues()?;
         self.review.run(&self.conn, &self.direct, &self.catalog).map_err(Error::blame_storage)?;
         self.replica.versions.flush().map_err(Error::blame_storage)
     }
@@ -358,7 +354,6 @@ impl Database {
     pub fn rollback(&mut self) -> Result<()> {
         self.is_written_ahead = false;
         self.batch.clear();
-        self.grown.clear();
         self.abandon()
     }
 

@@ -1,4 +1,4 @@
-//! The caller's own tables that keep only their latest rows.
+//! The caller's own tables that grow at their end.
 
 use meshrow_core::rows::Value;
 use meshrow_pages::{Editor, Found, Outcome, Table, ValueRef};
@@ -8,41 +8,23 @@ use crate::pager::Pager;
 use crate::rows::direct::Plan;
 use crate::{Result, bound};
 
-/// A table whose first column is an `INTEGER PRIMARY KEY`, which grows by each new row's weight. Its second
-/// may be `UNIQUE`, if every weight is one.
+/// A table whose first column is an `INTEGER PRIMARY KEY`, which counts up, and whose second is `UNIQUE`.
 pub struct OwnQueue {
     pub table: &'static str,
-    /// Adds a row, given its weight and then its other columns.
+    /// Adds a row, given its columns but for its number.
     pub add: &'static str,
-    /// Deletes the rows whose numbers are below the highest by at least a parameter, which is `kept`.
-    pub trim: &'static str,
-    pub kept: i64,
 }
 
 impl Database {
-    /// Adds a row as part of the batch. The oldest rows go at its end.
-    pub fn push(
-        &mut self,
-        queue: &'static OwnQueue,
-        weight: i64,
-        mut row: Vec<Value>,
-    ) -> Result<()> {
+    /// Adds a row as part of the batch.
+    pub fn push(&mut self, queue: &OwnQueue, row: Vec<Value>) -> Result<()> {
         let added = self.edit_queue(queue, |editor, pages, table| {
-            editor.append(pages, table, weight, (1..).zip(row.iter().map(bound)))
+            editor.append(pages, table, (1..).zip(row.iter().map(bound)))
         })?;
-        row.insert(0, weight.into());
-        if self.grown.iter().all(|it| it.table != queue.table) {
-            self.grown.push(queue);
+        if added.is_none() {
+            self.own(queue.add, &row)?;
         }
-        self.finish_step(added, queue.add, row)
-    }
-
-    pub(super) fn trim_queues(&mut self) -> Result<()> {
-        while let Some(queue) = self.grown.pop() {
-            let trimmed = self
-                .edit_queue(queue, |editor, pages, table| editor.trim(pages, table, queue.kept))?;
-            self.finish_step(trimmed, queue.trim, vec![queue.kept.into()])?;
-        }
+        self.batch.push(Step::Sql(queue.add, row));
         Ok(())
     }
 
@@ -68,18 +50,5 @@ impl Database {
         }
         let plan = self.queues.entry(queue.table).or_insert_with(Plan::of_queue);
         self.direct.edit((&self.conn, queue.table), plan, work)
-    }
-
-    fn finish_step(
-        &mut self,
-        edited: Option<bool>,
-        sql: &'static str,
-        values: Vec<Value>,
-    ) -> Result<()> {
-        if edited.is_none() {
-            self.own(sql, &values)?;
-        }
-        self.batch.push(Step::Sql(sql, values));
-        Ok(())
     }
 }

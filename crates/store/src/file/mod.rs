@@ -41,16 +41,12 @@
 //! place. From format 5 on, `_meshrow_namesakes` has the hashes of the latest keys of other members
 //! with this node's name, in the same layout.
 //!
-//! `_meshrow_keys` lists the whole fleet's latest 1,000,000 keys. Each is 12 bytes: the low 4 of
-//! the XXH3-64 of its node's name (before format 5, of its member's id), and its own XXH3-64.
-//! A change of name has an entry under the member's id, with the old name's 4 bytes, 2 of the new
-//! run's origin, and `ff ff`.
-//! A row has up to 1,024, under the count of all so far. Then
-//! come 8 bytes, except in rows of 0.4.0: a time that no key so far is later than. `keys_gap` in
-//! `_meshrow_meta` is the time up to which the lists that came in snapshots may have lacked keys.
-//! A reply under the empty key says that this node may have used some of those.
-//! `_meshrow_older_keys` has one row, under the count up to which it has taken from that list. It is
-//! a map in postcard, from a name's 4 bytes and a time to the hashes of keys.
+//! `key_memory` in `_meshrow_meta` is a `KeyMemory` in postcard. A note with the key
+//! `meshrow-regained-memory` has a new one after its hash.
+//!
+//! 0.5.0 listed the whole fleet's keys in `_meshrow_keys` and `_meshrow_older_keys`, which format 6
+//! empties. Until then `keys_gap` in `_meshrow_meta` tells that release that they may lack any key.
+//! Its reply under the empty key says that the node had lost keys.
 
 pub(crate) mod cache;
 pub(crate) mod copy;

@@ -5,19 +5,10 @@ use meshrow_store::{Database, OwnQueue};
 
 const NAMED: OwnQueue = OwnQueue {
     table: "_meshrow_named",
-    add: "INSERT OR REPLACE INTO _meshrow_named (name, note) VALUES (?2, ?3)",
-    trim: "DELETE FROM _meshrow_named WHERE n <= (SELECT max(n) FROM _meshrow_named) - ?",
-    kept: 900,
-};
-const WEIGHED: OwnQueue = OwnQueue {
-    table: "_meshrow_weighed",
-    add: "INSERT INTO _meshrow_weighed VALUES (ifnull((SELECT max(n) FROM _meshrow_weighed), 0) + ?, ?)",
-    trim: "DELETE FROM _meshrow_weighed WHERE n <= (SELECT max(n) FROM _meshrow_weighed) - ?",
-    kept: 5000,
+    add: "INSERT OR REPLACE INTO _meshrow_named (name, note) VALUES (?, ?)",
 };
 const TABLES: &str = "
     CREATE TABLE _meshrow_named (n INTEGER PRIMARY KEY, name TEXT NOT NULL UNIQUE, note BLOB NOT NULL);
-    CREATE TABLE _meshrow_weighed (n INTEGER PRIMARY KEY, note BLOB NOT NULL);
     INSERT INTO _meshrow_named VALUES (-40, 'restored', x'')";
 
 /// Gives all the rows, and how often a name was ruled out.
@@ -36,10 +27,9 @@ fn fill(is_direct: bool, seed: u64) -> (String, usize) {
                 assert!(!db.connection().prepare_cached(find).unwrap().exists([&name]).unwrap());
                 ruled_out += 1;
             }
-            db.push(&NAMED, 1, vec![name.into(), note.clone()]).unwrap();
-            db.push(&WEIGHED, 1 + (rng.i64(0..300) >> rng.u32(..8)), vec![note]).unwrap();
+            db.push(&NAMED, vec![name.into(), note]).unwrap();
             if rng.u8(..60) == 0 {
-                db.retract(2).unwrap();
+                db.retract(1).unwrap();
             }
         }
         if rng.u8(..10) == 0 { db.rollback() } else { db.commit() }.unwrap();
@@ -47,7 +37,7 @@ fn fill(is_direct: bool, seed: u64) -> (String, usize) {
     let text = |sql| db.connection().query_row(sql, [], |row| row.get::<_, String>(0)).unwrap();
     assert_eq!(text("PRAGMA integrity_check"), "ok");
     let named = text("SELECT group_concat(concat_ws(' ', n, name, hex(note))) FROM _meshrow_named");
-    (named + &text("SELECT group_concat(n || ' ' || hex(note)) FROM _meshrow_weighed"), ruled_out)
+    (named, ruled_out)
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //! unless the node had stopped and exited with 0, or its disk came back within the grace.
 //!
 //! The converse is checked here too. A refused write leaves nothing behind, and a retry under the same
-//! `Idempotency-Key` on the same disk gets the first run's token instead of running again.
+//! `Idempotency-Key` never runs again while the first run stands. On the same disk it gets that run's token.
 
 use std::collections::{HashMap, HashSet};
 

@@ -52,6 +52,7 @@ pub type Token = (Id, String);
 pub struct Plan {
     pub stream: usize,
     pub id: Id,
+    pub idempotency_key: String,
     pub key: u32,
     pub edit: Edit,
     pub large: bool,

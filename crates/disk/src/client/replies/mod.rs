@@ -3,31 +3,30 @@
 //! A reply is the note of its transaction's log record, so the two are saved or lost together.
 //! It is looked up in a table that is local to the node, and which replay refills.
 //! The transaction carries a hash of the key, so a disk that was rolled back learns from its peers
-//! which keys it has used.
+//! which keys it has used. A key that is in no table runs only if the node's [`memory`] reaches back to it.
 
-mod older;
-pub mod spare;
-pub mod used;
+pub mod listed;
+pub mod memory;
 
-use std::collections::HashSet;
 use std::io;
 
-use meshrow_core::control::{Control, MigrationKey};
-use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, TxnId};
+use meshrow_core::control::MigrationKey;
+use meshrow_core::fleet_state::{FleetState, KeyMemory};
+use meshrow_core::ids::{HlcTimestamp, Micros, TxnId};
 use meshrow_core::rows::Value;
 use meshrow_core::token::{Position, Token};
-use meshrow_core::txn::Txn;
 use meshrow_model::{ApiError, Code};
 use meshrow_store::{Database, OwnQueue, Statements, budget};
-use rusqlite::{Connection, OptionalExtension, types};
+use rusqlite::{Connection, OptionalExtension, Row, types};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::{Error, Written};
 
-/// A node remembers this many of its latest keys. A count, unlike an age, needs no right clock.
+/// A node remembers at least this many of its latest keys.
 pub const REPLIES_KEPT: i64 = 200_000;
+/// The older ones go together, with about one key in so many.
+const DROP_EVERY: u64 = 128;
 /// A note over this size is large.
 const SMALL_BYTES: usize = 512;
 /// Once this much of newer large notes has come, a large note loses its position, and its results if they are large. The
@@ -37,10 +36,6 @@ pub const MAX_KEY_BYTES: usize = 255;
 const REPLAY_PREFIX: &str = "meshrow-stranded-";
 const REPLAYS_PREFIX: &str = "meshrow-stranded-until-";
 const REGAINED_PREFIX: &str = "meshrow-regained-";
-const UNJUDGED: &str = "this node's disk has lost idempotency keys that the fleet no longer remembers, \
-    so it cannot tell a new key from one that it has used; look whether such a write is there, and \
-    if not send it to another node. To mend this node, run `meshrow member leave` on it, and start it \
-    with an empty directory";
 
 const TABLES: &str = "
     CREATE TABLE IF NOT EXISTS _meshrow_replies (
@@ -52,27 +47,17 @@ const TABLES: &str = "
 
 const REPLIES: OwnQueue = OwnQueue {
     table: "_meshrow_replies",
-    add: "INSERT OR REPLACE INTO _meshrow_replies (key, note) VALUES (?2, ?3)",
-    trim: "DELETE FROM _meshrow_replies
-           WHERE number <= (SELECT max(number) FROM _meshrow_replies) - ?",
-    kept: REPLIES_KEPT,
+    add: "INSERT OR REPLACE INTO _meshrow_replies (key, note) VALUES (?, ?)",
 };
 
 /// The keys of other members with this node's name. Each may be this node on another disk, or another
-/// node, whose keys must push out none of this one's. It stays empty until format 5, since version 0.4.0
-/// would keep a donor's.
+/// node, whose keys must push out none of this one's.
 const NAMESAKES: OwnQueue = OwnQueue {
     table: "_meshrow_namesakes",
-    add: "INSERT OR REPLACE INTO _meshrow_namesakes (key, note) VALUES (?2, ?3)",
-    trim: "DELETE FROM _meshrow_namesakes
-           WHERE number <= (SELECT max(number) FROM _meshrow_namesakes) - ?",
-    kept: REPLIES_KEPT,
+    add: "INSERT OR REPLACE INTO _meshrow_namesakes (key, note) VALUES (?, ?)",
 };
-/// The fingerprint of such a key.
-const OF_NAMESAKE: u128 = 1;
-/// Stands among those keys in a copied directory. Its note says which name the replies belong to.
-/// It is empty, as no client's key can be.
-const COPY_OF: &str = "";
+/// The low half of the fingerprint of such a key.
+const OF_NAMESAKE: u64 = 1;
 
 /// An idempotency key, with a hash of the statements that it was sent with.
 #[derive(Debug, Serialize, Deserialize)]
@@ -168,11 +153,34 @@ impl Key {
 
     /// The key under which a write with this tag is kept, if it came back from a peer.
     fn of_regained(tag: u64) -> Self {
-        Self { text: format!("{REGAINED_PREFIX}{tag:016x}"), fingerprint: 0, after: Vec::new() }
+        Self::marker(format!("{REGAINED_PREFIX}{tag:016x}"))
     }
 
-    fn of_namesake(tag: u64) -> Self {
-        Self { fingerprint: OF_NAMESAKE, ..Self::of_regained(tag) }
+    fn marker(text: String) -> Self {
+        Self { text, fingerprint: 0, after: Vec::new() }
+    }
+
+    /// A time that the key which it is, or stands for, was not made after. Zero if that carries none.
+    fn latest_time(&self) -> Micros {
+        match self.text.starts_with(REGAINED_PREFIX) {
+            true => (self.fingerprint >> 64) as Micros,
+            false => memory::time_of_key(&self.text).unwrap_or(0),
+        }
+    }
+
+    /// Refuses it, unless the node can prove that it has never run. It has no earlier reply.
+    pub fn check_new(
+        &self,
+        memory: Option<&KeyMemory>,
+        now: Micros,
+        fleet_state: &FleetState,
+    ) -> Result<(), ApiError> {
+        // A replay is also checked against the rows, and no other node could take it.
+        let Some(memory) = memory.filter(|_| !self.text.starts_with(REPLAY_PREFIX)) else {
+            return Ok(());
+        };
+        let made = memory::time_of_key(&self.text);
+        memory.judge(made, now, fleet_state).map_err(|why| memory::refusal(&self.text, why))
     }
 
     /// Whether a peer has brought a write with this key, of this member or a namesake.
@@ -180,21 +188,6 @@ impl Key {
         let sql = "SELECT 1 FROM _meshrow_replies WHERE key = ?1
                    UNION ALL SELECT 1 FROM _meshrow_namesakes WHERE key = ?1";
         Ok(db.connection().prepare_cached(sql)?.exists([Self::of_regained(self.tag()).text])?)
-    }
-
-    /// Stands among the replies for the keys that a rolled-back disk could not regain, and is kept as long
-    /// as they would be. No client can send it.
-    fn of_forgotten() -> Self {
-        Self { text: String::new(), fingerprint: 0, after: Vec::new() }
-    }
-
-    /// Stands for all that the fleet's list has of the node with this name. No client can send it either.
-    fn of_inherited(name: &str) -> Self {
-        Self { fingerprint: 1 << 32 | u128::from(used::owner_named(name)), ..Self::of_forgotten() }
-    }
-
-    fn inherits_from(&self) -> Option<u32> {
-        (self.text.is_empty() && self.fingerprint != 0).then_some(self.fingerprint as u32)
     }
 
     /// The keys under which this key's write, which had this stamp, may have been written again.
@@ -216,8 +209,7 @@ impl Key {
         let regained = Self::of_regained(self.tag());
         Ok(db.may_have(&REPLIES, &self.text)?
             || db.may_have(&REPLIES, &regained.text)?
-            || db.may_have(&NAMESAKES, &regained.text)?
-            || db.may_have(&REPLIES, &Self::of_forgotten().text)?)
+            || db.may_have(&NAMESAKES, &regained.text)?)
     }
 
     /// The answer for a request with this key, and these `statements`, if the key may have been used.
@@ -239,15 +231,7 @@ impl Key {
             db.connection().prepare_cached("SELECT note FROM _meshrow_replies WHERE key = ?")?;
         let found = find.query_row([&self.text], |row| row.get::<_, Vec<u8>>(0)).optional()?;
         if found.is_none() && !self.is_regained(db)? {
-            // A replay is also checked against the rows, and no other node could take it.
-            if self.text.starts_with(REPLAY_PREFIX) || !find.exists([Self::of_forgotten().text])? {
-                return Ok(None);
-            }
-            let error = format!(
-                "the write with the Idempotency-Key {:?} was not run now: {UNJUDGED}",
-                self.text
-            );
-            return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
+            return Ok(None);
         }
         let bytes = found.unwrap_or_default();
         if bytes.is_empty() {
@@ -360,51 +344,6 @@ impl Key {
     }
 }
 
-/// The note for a keyed write of `member`'s node that its disk has lost, and now gets from a peer. A
-/// member's first start has one too, which takes over the keys that the node used as other members.
-pub fn note_of_regained(fleet_state: &FleetState, member: MemberId, txn: &Txn) -> Option<Vec<u8>> {
-    if let Some(Control::Start { member: starter, member_info }) = txn.control() {
-        // Until format 5 the list has no names, and version 0.4.0 may yet replay the note as a reply.
-        let is_first =
-            *starter == member && !fleet_state.has_started(member) && fleet_state.has_format_5();
-        return is_first
-            .then(|| postcard::to_stdvec(&Key::of_inherited(&member_info.name)).ok())?;
-    }
-    let (tag, author) = (txn.tag()?, fleet_state.origins().get(&txn.id().origin)?.member);
-    // A member with its name may be this node on another disk, even if nothing has replaced it.
-    let is_former =
-        || fleet_state.name_of(author).is_some_and(|it| fleet_state.name_of(member) == Some(it));
-    let key = match () {
-        () if author == member => Key::of_regained(tag),
-        () if !is_former() => return None,
-        () if fleet_state.has_format_5() => Key::of_namesake(tag),
-        () if has_ended(fleet_state, author) => Key::of_regained(tag),
-        () => return None,
-    };
-    postcard::to_stdvec(&key).ok()
-}
-
-fn has_ended(fleet_state: &FleetState, member: MemberId) -> bool {
-    fleet_state.is_replaced(member) || fleet_state.is_retired(member)
-}
-
-/// Whether [saving](save) the note reads the fleet's list, which must then have every key so far.
-pub fn inherits(note: &[u8]) -> bool {
-    // Only such a note, and one other, begins with an empty text.
-    note.first() == Some(&0)
-        && postcard::from_bytes::<Key>(note).is_ok_and(|key| key.inherits_from().is_some())
-}
-
-fn known_tags(db: &Database, queue: &OwnQueue) -> Result<HashSet<u64>, Error> {
-    let tag = |text: String| {
-        let regained =
-            text.strip_prefix(REGAINED_PREFIX).and_then(|it| u64::from_str_radix(it, 16).ok());
-        regained.unwrap_or_else(|| Key { text, ..Key::of_forgotten() }.tag())
-    };
-    let mut select = db.connection().prepare(&format!("SELECT key FROM {}", queue.table))?;
-    Ok(select.query_map([], |row| row.get(0).map(tag))?.collect::<Result<_, _>>()?)
-}
-
 /// What the fleet remembers of a migration's idempotency key.
 pub fn migration_key(text: &str, ddl: &[String]) -> Result<MigrationKey, ApiError> {
     check_length(text)?;
@@ -440,56 +379,83 @@ pub fn lacked_by(fleet_state: &FleetState, db: &Database) -> Result<Vec<HlcTimes
 }
 
 pub fn create_table(db: &mut Database) -> Result<(), Error> {
-    db.connection().execute_batch(TABLES)?;
-    Ok(db.connection().execute_batch(used::TABLE)?)
+    Ok(db.connection().execute_batch(TABLES)?)
 }
 
-/// Keeps a log record's note, if it has one, in the open batch.
-pub fn save(db: &mut Database, note: &[u8]) -> Result<(), Error> {
+/// Keeps a log record's note, if it has one, in the open batch. Gives the node's memory if that changed.
+pub fn save(db: &mut Database, note: &[u8]) -> Result<Option<KeyMemory>, Error> {
     if note.is_empty() {
+        return Ok(None);
+    }
+    let (key, rest) = postcard::take_from_bytes::<Key>(note)?;
+    if key.text == memory::NOTED {
+        let earlier = memory::load(db.connection())?.unwrap_or_default();
+        let memory = postcard::from_bytes::<KeyMemory>(rest)?.after(&earlier);
+        return memory::store(db, &memory).map(|()| Some(memory));
+    }
+    if key.text.is_empty() && key.fingerprint != 0 {
+        // The first start of a member under 0.5.0 took over the keys that the fleet listed.
+        return Ok(None);
+    }
+    let is_namesakes =
+        key.text.starts_with(REGAINED_PREFIX) && key.fingerprint as u64 == OF_NAMESAKE;
+    let (queue, is_due) =
+        (if is_namesakes { &NAMESAKES } else { &REPLIES }, key.tag().is_multiple_of(DROP_EVERY));
+    db.push(queue, vec![key.text.into(), Value::Blob(note.to_vec())])?;
+    if note.len() > SMALL_BYTES {
+        make_room_for(db, note)?;
+    }
+    if is_due { drop_oldest(db) } else { Ok(None) }
+}
+
+/// Drops the keys beyond the latest. The node's memory ends after each of them, in the same batch.
+fn drop_oldest(db: &mut Database) -> Result<Option<KeyMemory>, Error> {
+    macro_rules! oldest {
+        ($verb:literal) => {
+            [oldest!($verb, "_meshrow_replies"), oldest!($verb, "_meshrow_namesakes")]
+        };
+        ($verb:literal, $table:literal) => {
+            concat!(
+                $verb,
+                " FROM ",
+                $table,
+                " WHERE number <= (SELECT max(number) FROM ",
+                $table,
+                ") - ?"
+            )
+        };
+    }
+    // A disk of 0.5.0 has no memory until it has started.
+    let Some(mut memory) = memory::load(db.connection())? else { return Ok(None) };
+    for (select, delete) in oldest!("SELECT note").into_iter().zip(oldest!("DELETE")) {
+        let time_in = |row: &Row| {
+            let key = postcard::take_from_bytes::<Key>(row.get_ref(0)?.as_blob()?);
+            Ok(key.map_or(0, |(key, _)| key.latest_time()))
+        };
+        for time in db.connection().prepare_cached(select)?.query_map([REPLIES_KEPT], time_in)? {
+            memory.drop_before(time? + 1);
+        }
+        db.execute(delete, vec![REPLIES_KEPT.into()])?;
+    }
+    memory::store(db, &memory).map(|()| Some(memory))
+}
+
+/// Gives a rebuilt file, in its open batch, the replies of sound tables that were set aside.
+pub fn restore(db: &mut Database, old: &Connection) -> Result<(), Error> {
+    let Ok(mut select) = old.prepare("SELECT key, note FROM _meshrow_replies ORDER BY number DESC")
+    else {
         return Ok(());
+    };
+    for (key, note) in
+        select.query_map([], |row| <(String, _)>::try_from(row))?.map_while(Result::ok)
+    {
+        db.execute(
+            "INSERT OR IGNORE INTO _meshrow_replies
+             VALUES (coalesce((SELECT min(number) FROM _meshrow_replies), 1) - 1, ?, ?)",
+            vec![key.into(), Value::Blob(shortened(note))],
+        )?;
     }
-    let key = postcard::take_from_bytes::<Key>(note)?.0;
-    if let Some(owner) = key.inherits_from() {
-        // With no reply to push out, they can go where no namesake pushes them out.
-        let has_own = db.connection().prepare("SELECT 1 FROM _meshrow_replies")?.exists([])?;
-        let key_of = if has_own { Key::of_namesake } else { Key::of_regained };
-        let list = used::UsedKeys::of(db.connection())?;
-        let owners = list.with_former(vec![owner]);
-        // A disk with no keys of its own is a new node's, or every replaced disk would refuse all keys.
-        // But a copy says whose it is.
-        let is_own = take_copy_of(db)?.map_or(has_own, |it| owners.contains(&it));
-        let lacks_some = is_own && list.leaves_unjudged(&owners, db)?;
-        list.hand_to(&owners, key_of, db)?;
-        return if lacks_some { refuse_unknown_keys(db) } else { Ok(()) };
-    }
-    if key.fingerprint == OF_NAMESAKE {
-        return Ok(db.push(&NAMESAKES, 1, vec![key.text.into(), Value::Blob(Vec::new())])?);
-    }
-    db.push(&REPLIES, 1, vec![key.text.into(), Value::Blob(note.to_vec())])?;
-    if note.len() > SMALL_BYTES { make_room_for(db, note) } else { Ok(()) }
-}
-
-/// Tells the next member's first start that the directory was a node's with this `name`, in the open batch.
-pub fn note_copy_of(db: &mut Database, name: &str) -> Result<(), Error> {
-    let owner = Value::Blob(used::owner_named(name).to_le_bytes().into());
-    Ok(db.push(&NAMESAKES, 1, vec![COPY_OF.to_owned().into(), owner])?)
-}
-
-/// Gives that name once, in the open batch.
-fn take_copy_of(db: &mut Database) -> Result<Option<used::Owner>, Error> {
-    let sql = "SELECT note FROM _meshrow_namesakes WHERE key = ? AND length(note) = 4";
-    let owner = db.connection().query_row(sql, [COPY_OF], |row| row.get(0)).optional()?;
-    if owner.is_some() {
-        db.push(&NAMESAKES, 1, vec![COPY_OF.to_owned().into(), Value::Blob(Vec::new())])?;
-    }
-    Ok(owner.map(used::Owner::from_le_bytes))
-}
-
-/// In the open batch.
-fn refuse_unknown_keys(db: &mut Database) -> Result<(), Error> {
-    tracing::warn!("{UNJUDGED}");
-    save(db, &postcard::to_stdvec(&Key::of_forgotten())?)
+    Ok(())
 }
 
 /// A large note without its position, and without its results if they are large.
@@ -525,6 +491,7 @@ fn make_room_for(db: &mut Database, note: &[u8]) -> Result<(), Error> {
 }
 
 pub fn forget_all(conn: &Connection) -> Result<(), Error> {
+    memory::store_in(conn, Some(&KeyMemory::default()))?;
     conn.execute_batch("DELETE FROM _meshrow_namesakes")?;
     Ok(conn.execute_batch("DELETE FROM _meshrow_replies; DELETE FROM _meshrow_large_replies")?)
 }
@@ -533,6 +500,7 @@ pub fn forget_all(conn: &Connection) -> Result<(), Error> {
 pub fn copy(from: &Connection, to: &mut Database) -> Result<(), Error> {
     let txn = to.connection().unchecked_transaction()?;
     forget_all(&txn)?;
+    memory::store_in(&txn, memory::load(from)?.as_ref())?;
     for table in ["_meshrow_replies", "_meshrow_large_replies", "_meshrow_namesakes"] {
         let mut select = from.prepare(&format!("SELECT * FROM {table}"))?;
         let mut insert = txn.prepare(&format!("INSERT INTO {table} VALUES (?, ?, ?)"))?;
@@ -542,6 +510,3 @@ pub fn copy(from: &Connection, to: &mut Database) -> Result<(), Error> {
     }
     Ok(txn.commit()?)
 }
-
-#[cfg(test)]
-mod tests;

@@ -95,54 +95,22 @@ fn unsent_writes_that_only_a_damaged_file_has_are_stranded_and_replayed_only_by_
 #[test]
 fn a_retry_does_not_run_again_after_a_rebuild_though_its_write_had_left_the_log() {
     const DEPOSIT: &str = "UPDATE items SET value = value + 100 WHERE id = 1";
-    for has_spare in [true, false] {
+    for is_ruined in [true, false] {
         let fleet = TestFleet::up(3, 1);
         let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
         node.write("INSERT INTO items VALUES (1, 0)").ok();
-        let token = node.write_keyed("the deposit", "", DEPOSIT).token();
+        node.write_keyed("the deposit", "", DEPOSIT).ok();
         write_until_the_log_is_cut(&node, &dir);
         fleet.stop("n2").unwrap();
-        if has_spare {
+        if is_ruined {
             fs::write(dir.join("data.db"), [7; 9000]).unwrap();
         } else {
-            // An earlier release kept none.
-            fs::remove_file(dir.join("replies.db")).ok();
             flip_in(&dir.join("data.db"), b"rows_affected", 0, 1);
         }
         come_back(&fleet);
-        match node.write_keyed("the deposit", "", DEPOSIT) {
-            reply if has_spare => assert_eq!(reply.token(), token),
-            reply => _ = reply.refused(409, "conflict", "committed already"),
-        }
+        node.write_keyed("the deposit", "", DEPOSIT).refused(409, "conflict", "cannot tell");
         assert_eq!(node.rows("SELECT value FROM items WHERE id = 1"), json!([[100]]));
     }
-}
-
-#[test]
-fn a_flipped_key_refuses_no_write_that_was_never_sent() {
-    const DEPOSIT: &str = "UPDATE items SET value = value + 100 WHERE id = 1";
-    let fleet = TestFleet::up(3, 1);
-    let (node, dir) = (fleet.n(2), dir_of(&fleet, "n2"));
-    node.write("INSERT INTO items VALUES (1, 0)").ok();
-    let keys = |last| ["a", "b", "c"].map(|name| format!("order-{name}{last}"));
-    keys(2).iter().for_each(|key| drop(node.write_keyed(key, "", DEPOSIT).ok()));
-    write_until_the_log_is_cut(&node, &dir);
-    fleet.stop("n2").unwrap();
-    fs::remove_file(dir.join("replies.db")).ok();
-    // Each key loses another of its three copies.
-    let mut file = fs::read(dir.join("data.db")).unwrap();
-    for (copy, key) in keys(2).iter().enumerate() {
-        let mut places = (0..file.len()).filter(|at| file[*at..].starts_with(key.as_bytes()));
-        let at = places.nth(copy).unwrap();
-        file[at + key.len() - 1] ^= 1;
-    }
-    fs::write(dir.join("data.db"), file).unwrap();
-    come_back(&fleet);
-    for (sent, new) in keys(2).iter().zip(keys(3)) {
-        node.write_keyed(sent, "", DEPOSIT).refused(409, "conflict", "committed already");
-        node.write_keyed(&new, "", DEPOSIT).ok();
-    }
-    assert_eq!(node.rows("SELECT value FROM items WHERE id = 1"), json!([[600]]));
 }
 
 /// Retires `n2`, which is cut off, and waits until it is back with its writes stranded.
@@ -432,7 +400,7 @@ fn after_a_forced_replay_no_retry_is_told_that_a_write_counts_which_damage_destr
     (1..40).for_each(|id| drop(insert(id).ok()));
     fill(6);
     insert(40).ok();
-    eventually("a cut of the log has saved the keys", || {
+    eventually("the log is cut", || {
         node.write("UPDATE items SET value = random() WHERE id = 0").ok();
         !dir.join(FIRST_SEGMENT).exists()
     });
@@ -453,7 +421,7 @@ fn after_a_forced_replay_no_retry_is_told_that_a_write_counts_which_damage_destr
 
     assert_eq!(node.post("/v1/stranded/replay?force=true", "").ok()["skipped"], 0);
     assert_eq!(node.rows("SELECT id FROM items WHERE id IN (-20, -40)"), json!([[-40]]));
-    insert(20).refused(409, "conflict", "not part of the fleet");
+    insert(20).refused(409, "conflict", "cannot tell");
     insert(40).ok();
 }
 

@@ -38,9 +38,9 @@ impl Site {
     /// Its value is `name`, and then so many dots.
     fn write(&self, name: &str, dots: usize) {
         let sql = format!("INSERT INTO items VALUES (random(), '{name}{}')", ".".repeat(dots));
-        eventually("it is written", || {
-            self.fleet.n(2).write_keyed(&name[4..], "", &sql).status == 200
-        });
+        self.fleet.n(2).await_health();
+        let key = meshrow_client::new_key();
+        eventually("it is written", || self.fleet.n(2).write_keyed(&key, "", &sql).status == 200);
     }
 
     fn cut_power(&self) {

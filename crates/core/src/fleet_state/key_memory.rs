@@ -1,0 +1,187 @@
+//! Which idempotency keys a node can prove that it has never run.
+//!
+//! Clients know a node by its name, and the name outlasts disks. A key that is not among the node's
+//! replies may still have run on an earlier disk, or on this one before it was rolled back. So a node
+//! notes until when its replies may be incomplete, and runs an unknown key only if it is younger.
+//!
+//! A key that carries its time never runs before that time, so no earlier disk can have run one that
+//! is younger than this disk. Any other key counts as [`BARE_KEY_LIFE`] old.
+
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+use super::FleetState;
+use crate::control::Control;
+use crate::ids::{MemberId, Micros, SECOND};
+use crate::txn::Txn;
+
+/// How long after its write a key that carries no time is sure not to run again.
+pub const BARE_KEY_LIFE: Micros = 24 * 3600 * SECOND;
+/// Stands for the time of the node's next start.
+const NEXT_START: Micros = Micros::MAX;
+
+/// The default is that of a disk whose replies, if it has any, prove nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyMemory {
+    /// What the disk last started as.
+    member: MemberId,
+    name: String,
+    /// Keys that ran under that name before this time may be missing for good.
+    lost: Micros,
+    /// The same, until a seal has closed the earlier runs: the disk may have been an old image.
+    doubted: Micros,
+    /// Keys that carry an earlier time may have been dropped for their age, or are older than the node.
+    oldest: Micros,
+}
+
+/// Why a key that a node does not know must not run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unjudged {
+    /// Its time is this far ahead, so a later disk could take it for a new key.
+    Ahead(Micros),
+    /// It may have run on another disk, and will be too old to be retried in this long.
+    Lost(Micros),
+    /// It may have run just before the machine booted. The next seal will tell.
+    Doubted,
+    TooOld,
+}
+
+impl KeyMemory {
+    /// For a disk whose replies have every key that ran as `member`, as a founder's do.
+    pub fn whole(member: MemberId, name: &str) -> Self {
+        Self { member, name: name.into(), ..Self::default() }
+    }
+
+    /// For a disk of 0.5.0 or earlier, which took over only what its peers listed of its namesakes.
+    pub fn inherited(member: MemberId, fleet_state: &FleetState) -> Self {
+        let Some(record) = fleet_state.member(member).filter(|it| it.started.is_some()) else {
+            return Self::default();
+        };
+        let name = &record.member_info.name;
+        let has_namesake = fleet_state.bearers(name).any(|it| it != member);
+        Self {
+            lost: if has_namesake { record.joined.time } else { 0 },
+            ..Self::whole(member, name)
+        }
+    }
+
+    /// Keys that ran before this time may be missing.
+    pub fn lose(&mut self, until: Micros) {
+        self.lost = self.lost.max(until);
+    }
+
+    /// Keys that carry an earlier time may have been dropped.
+    pub fn drop_before(&mut self, time: Micros) {
+        self.oldest = self.oldest.max(time);
+    }
+
+    /// Takes the place of `earlier`, whose keys stay dropped.
+    pub fn after(self, earlier: &Self) -> Self {
+        Self { oldest: self.oldest.max(earlier.oldest), ..self }
+    }
+
+    /// Whether a key that is not among the replies may run. `made` is the time that it carries, and
+    /// `now` the time of day.
+    pub fn judge(
+        &self,
+        made: Option<Micros>,
+        now: Micros,
+        fleet_state: &FleetState,
+    ) -> Result<(), Unjudged> {
+        let time = made.unwrap_or(now.saturating_sub(BARE_KEY_LIFE));
+        match () {
+            () if time > now => Err(Unjudged::Ahead(time - now)),
+            () if time < self.lost => Err(Unjudged::Lost(self.lost - time)),
+            () if time < self.oldest && made.is_some() => Err(Unjudged::TooOld),
+            () if time < self.doubted && self.is_in_doubt(fleet_state) => Err(Unjudged::Doubted),
+            () => Ok(()),
+        }
+    }
+
+    /// Whether a member may still bring writes that this node made before it last booted.
+    fn is_in_doubt(&self, fleet_state: &FleetState) -> bool {
+        let mut runs = fleet_state.origins.values();
+        fleet_state.prune_point() < self.doubted
+            && runs.any(|run| run.started < self.doubted && self.is_own(run.member, fleet_state))
+    }
+
+    /// Whether clients may take that member for this node.
+    pub fn is_own(&self, member: MemberId, fleet_state: &FleetState) -> bool {
+        member == self.member || fleet_state.name_of(member) == Some(&self.name)
+    }
+
+    pub fn member(&self) -> MemberId {
+        self.member
+    }
+
+    /// Takes the node's own `start`, which `fleet_state` is about to apply. The disk `is_latest` if its
+    /// mark or an operator says that it was not rolled back. `now` is the time of day.
+    pub fn start(&mut self, start: &Txn, is_latest: bool, now: Micros, fleet_state: &FleetState) {
+        let Some(Control::Start { member, member_info }) = start.control() else { return };
+        let (member, name, time) = (*member, &member_info.name, start.stamp().time);
+        let is_lost = if self.name == *name {
+            // A copy's original may have run on. So may a moved disk's, but a seal waits for that.
+            self.member != member
+                && fleet_state.member(self.member).is_some()
+                && fleet_state.moved_from(member) != Some(self.member)
+        } else {
+            self.drop_before(now.min(time));
+            let has_run = |id| id != member || self.member != id && fleet_state.has_started(id);
+            fleet_state.bearers(name).any(has_run)
+        };
+        if is_lost || self.lost == NEXT_START {
+            self.lost = time;
+        }
+        let has_others = fleet_state.unretired().any(|(id, _)| id != member);
+        if has_others && !(is_latest && self.member == member) {
+            self.doubted = time;
+        }
+        (self.member, self.name) = (member, name.clone());
+    }
+
+    /// Whether a peer's `start` shows that another disk has stood in for this one. The node's own
+    /// run `began` then, if it has. A namesake that starts beside it is another node.
+    pub fn is_displaced_by(
+        &self,
+        start: &Txn,
+        began: Option<Micros>,
+        fleet_state: &FleetState,
+    ) -> bool {
+        let Some(Control::Start { member, member_info }) = start.control() else { return false };
+        let address = fleet_state.member(self.member).map(|it| it.member_info.address);
+        *member != self.member
+            && member_info.name == self.name
+            && (began.is_none_or(|began| start.stamp().time < began)
+                || address == Some(member_info.address))
+    }
+
+    /// Whether a snapshot, which shows no keys, may bring writes of this node as it takes the disk from
+    /// `held` to `next`. The disk `is_latest` if it has all that its own member wrote before a doubt.
+    pub fn is_passed_by(&self, held: &FleetState, next: &FleetState, is_latest: bool) -> bool {
+        let is_own = |id| self.is_own(id, held) || self.is_own(id, next);
+        let mut runs = held.origins.iter().chain(next.origins.iter());
+        // A seal forgets which runs a retired member had.
+        let is_forgotten = |id: MemberId| {
+            let is_whole = id == self.member && is_latest && !self.is_in_doubt(held);
+            next.is_sealed_away(id) && !held.is_sealed_away(id) && !is_whole
+        };
+        runs.any(|(id, run)| next.version(*id) > held.version(*id) && is_own(run.member))
+            || next.bearers(&self.name).chain([self.member]).any(is_forgotten)
+    }
+
+    /// Keys that ran before the node's run `began` may be missing, or before `now` once it has.
+    pub fn lose_earlier(&mut self, began: Option<Micros>, now: Micros) {
+        self.lose(began.map_or(NEXT_START, |_| now));
+    }
+}
+
+impl FleetState {
+    /// The members, present or past, whose last name is this one.
+    fn bearers(&self, name: &str) -> impl Iterator<Item = MemberId> {
+        let present = self.members.iter().map(|(id, it)| (id, &it.member_info.name));
+        let all = present.chain(&self.decreed.former_names);
+        all.filter(move |(_, its)| *its == name).map(|(id, _)| *id)
+    }
+}

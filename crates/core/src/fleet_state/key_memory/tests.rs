@@ -1,0 +1,83 @@
+use super::*;
+use crate::author::Author;
+use crate::control::MemberInfo;
+use crate::ids::{FleetId, OriginId};
+
+const NOW: Micros = 10 * BARE_KEY_LIFE;
+const FIRST: MemberId = MemberId(2);
+
+fn info(name: &str) -> MemberInfo {
+    let address = ([127, 0, 0, 1], u16::from(name.as_bytes()[0])).into();
+    MemberInfo { name: name.into(), region: String::new(), address, http: String::new() }
+}
+
+/// Admits the member if it is new, and gives its start.
+fn start_of(state: &mut FleetState, member: MemberId, name: &str, time: Micros) -> Txn {
+    let join = Control::Join { member, member_info: info(name) };
+    state.apply(&Author::new(OriginId(1)).control(state, 0, join).unwrap());
+    let start = Control::Start { member, member_info: info(name) };
+    Author::new(OriginId(time)).control(state, time, start).unwrap()
+}
+
+fn start(
+    state: &mut FleetState,
+    memory: &mut KeyMemory,
+    (member, name): (MemberId, &str),
+    time: Micros,
+    is_latest: bool,
+) {
+    let start = start_of(state, member, name, time);
+    memory.start(&start, is_latest, time, state);
+    state.apply(&start);
+}
+
+/// The node `b` has started as `FIRST`.
+fn fleet() -> (FleetState, KeyMemory) {
+    let (mut state, mut memory) = (FleetState::default(), KeyMemory::default());
+    state.apply(&Author::new(OriginId(1)).found(1, FleetId(1), MemberId(1), info("a")));
+    start(&mut state, &mut memory, (FIRST, "b"), 100, false);
+    (state, memory)
+}
+
+#[test]
+fn a_new_disk_under_an_old_name_runs_only_keys_that_are_younger_and_not_from_the_future() {
+    let (mut state, first) = fleet();
+    assert_eq!(first.judge(None, 101, &state), Ok(()));
+    assert_eq!(first.judge(Some(99), NOW, &state), Err(Unjudged::TooOld));
+    let mut memory = KeyMemory::default();
+    start(&mut state, &mut memory, (MemberId(3), "b"), NOW, false);
+    let judge = |made, now| memory.judge(made, now, &state);
+    assert_eq!(judge(Some(NOW - 1), NOW + 5), Err(Unjudged::Lost(1)));
+    assert_eq!(judge(Some(NOW + 1), NOW + 5), Ok(()));
+    assert_eq!(judge(Some(NOW + 6), NOW + 5), Err(Unjudged::Ahead(1)));
+    assert_eq!(judge(None, NOW + BARE_KEY_LIFE - 1), Err(Unjudged::Lost(1)));
+    assert_eq!(judge(None, NOW + BARE_KEY_LIFE), Ok(()));
+}
+
+#[test]
+fn a_boot_leaves_a_doubt_that_a_restart_keeps_and_a_copy_has_lost_keys() {
+    let (mut state, mut memory) = fleet();
+    start(&mut state, &mut memory, (FIRST, "b"), NOW, true);
+    assert_eq!(memory.judge(None, NOW, &state), Ok(()));
+    for (time, is_latest) in [(NOW + 10, false), (NOW + 20, true)] {
+        start(&mut state, &mut memory, (FIRST, "b"), time, is_latest);
+        assert_eq!(memory.judge(None, time, &state), Err(Unjudged::Doubted));
+        assert_eq!(memory.judge(Some(NOW + 10), time, &state), Ok(()));
+    }
+    start(&mut state, &mut memory, (MemberId(3), "b"), NOW + 30, false);
+    assert_eq!(memory.judge(Some(NOW + 29), NOW + 30, &state), Err(Unjudged::Lost(1)));
+}
+
+#[test]
+fn only_what_ran_under_the_nodes_name_takes_keys_from_its_memory() {
+    let (held, memory) = fleet();
+    for (member, name, is_own) in
+        [(FIRST, "b", true), (MemberId(3), "b", true), (MemberId(3), "c", false)]
+    {
+        let mut next = held.clone();
+        let start = start_of(&mut next, member, name, NOW);
+        assert_eq!(memory.is_displaced_by(&start, None, &next), is_own && member != FIRST);
+        next.apply(&start);
+        assert_eq!(memory.is_passed_by(&held, &next, true), is_own);
+    }
+}

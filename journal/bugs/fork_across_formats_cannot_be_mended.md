@@ -12,7 +12,7 @@
 
 **A limit.** To join the newer side, a node of 0.4.0 must be upgraded first.
 
-**Test.** `a_node_of_the_fourth_release_ignores_the_side_of_a_fork_that_has_a_newer_format` in `crates/meshrow/tests/upgrade.rs`.
+**Test.** `a_node_of_the_previous_release_ignores_the_side_of_a_fork_that_has_a_newer_format` in `crates/meshrow/tests/upgrade/`.
 
 ## An order from 0.4.0 did nothing
 
@@ -22,4 +22,4 @@
 
 **Fix.** The order alone makes it ask.
 
-**Test.** `upgrade_midway::an_order_from_the_fourth_release_moves_a_side_with_a_newer_format`.
+**Test.** `upgrade_midway::an_order_from_the_previous_release_moves_a_side_with_a_newer_format`.

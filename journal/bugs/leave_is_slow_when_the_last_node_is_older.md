@@ -10,4 +10,4 @@
 
 **Cost.** One more decree in that case.
 
-**Test.** `six_upgraded_voters_leave_one_of_the_fourth_release` in `crates/meshrow/tests/upgrade.rs`.
+**Test.** `six_upgraded_voters_leave_one_of_the_previous_release` in `crates/meshrow/tests/upgrade/`.

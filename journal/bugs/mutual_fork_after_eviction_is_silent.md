@@ -14,6 +14,6 @@
 
 **Cost.** While a fork lasts, each node sends each neighbour one more message a second.
 
-**Still open.** Until an upgrade is complete, the word is not passed on, since 0.4.0 can neither read it nor pass it on. `images::known_issue_during_an_upgrade_a_node_that_has_not_met_the_other_side_does_not_warn` is expected to fail.
+**Third fix.** During an upgrade the word was not passed on, since 0.4.0 could not read it. Meshrow [no longer runs beside 0.4.0](../old-releases.md), so it is now passed on in every format.
 
 **Tests.** `images::after_an_eviction_sides_that_have_retired_each_other_both_warn` and `images::a_node_that_has_not_met_the_other_side_of_a_fork_warns_too`. In the simulator, `forks::the_word_of_a_fork_reaches_nodes_that_cannot_meet_the_other_side_and_ends_with_it`.

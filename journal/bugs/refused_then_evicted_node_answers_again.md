@@ -1,6 +1,6 @@
-# A node that was refused and then evicted can answer again
+# A node that was refused and then evicted answered again
 
-**Found by** a model that read [the third fix for a fork after an eviction](fork_after_eviction_majority_gives_way.md) during an independent test. It is open.
+**Found by** a model that read [the third fix for a fork after an eviction](fork_after_eviction_majority_gives_way.md) during an independent test.
 
 **How it showed.** In the simulator, a peer across a fork refused a member, and the member's own side then evicted it. Given the other side's ticket while its own side was down, it answered again. Nobody ran this on real processes.
 
@@ -8,4 +8,6 @@
 
 **A failed attempt.** We cleared the note on `Event::LeftOut`. The test still failed, so we undid that. The stopped node may never hear of its eviction, but that is not traced.
 
-**Test.** The simulator's `eviction::known_issue_a_member_that_is_refused_and_then_evicted_answers_when_the_fork_shows` is expected to fail.
+**Fix.** Meshrow [no longer runs beside 0.4.0](../old-releases.md), so a refusal as retired is final, and no node goes back to its side.
+
+**Test.** Its test went with that mechanism, since no handshake hides a fork now.

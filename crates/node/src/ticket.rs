@@ -113,13 +113,6 @@ impl ByAllowList {
         (1..OLDEST_LINKED_FORMAT).contains(&self.fleet_state.format())
     }
 
-    fn retirement_of(&self, member: MemberId, side: Option<Side>) -> Refusal {
-        match side.is_some_and(|it| self.fleet_state.is_retired_across_fork(it)) {
-            true => Refusal::Forked(self.me.0),
-            false => Refusal::Retired(member.0),
-        }
-    }
-
     fn judge_program(&self, understood: u32, side: Option<Side>) -> Result<(), Refusal> {
         // In such a fleet, 0.5.0 would pass this node's words on to releases that cannot read them.
         if understood <= OLDEST_LINKED_FORMAT && self.has_old_format() {
@@ -128,9 +121,11 @@ impl ByAllowList {
         // A newcomer is let through, so that the first summary tells it to upgrade.
         match side.filter(|_| understood < self.fleet_state.format()) {
             None => Ok(()),
+            // The two must learn of their fork, and an order to give way must get across.
+            Some(it) if self.fleet_state.is_retired_across_fork(it) => Ok(()),
             // It could read no other proof of that, and would go on answering.
             Some(it) if self.fleet_state.is_retired(it.member) => {
-                Err(self.retirement_of(it.member, side))
+                Err(Refusal::Retired(it.member.0))
             }
             Some(_) => Err(Refusal::LeftBehind),
         }
@@ -165,6 +160,7 @@ impl Judge for ByAllowList {
             shown_in(shown).ok_or(Refusal::Outdated)?;
         self.judge_program(understood, side)?;
         let Some(list) = &self.list else { return Ok(()) };
+        let is_forked = || side.is_some_and(|it| self.fleet_state.is_retired_across_fork(it));
         let is_vouched = || {
             let knows = |ticket| tags.iter().any(|it| it.ct_eq(&tag(ticket, key)).into());
             let holds = |ticket: &TicketKey| {
@@ -174,7 +170,8 @@ impl Judge for ByAllowList {
         };
         list.judge(NodeKey(key.0), is_vouched).map_err(|distrust| match distrust {
             Distrust::Unknown => Refusal::Unknown,
-            Distrust::Retired(member) => self.retirement_of(member, side),
+            Distrust::Retired(_) if is_forked() => Refusal::Forked(self.me.0),
+            Distrust::Retired(member) => Refusal::Retired(member.0),
             Distrust::Evicted => Refusal::Evicted,
             Distrust::SelfEvicted => Refusal::SelfEvicted,
         })

@@ -86,10 +86,6 @@ pub(crate) fn replacement(old: &str, new: &str) -> String {
     if new.is_empty() { hidden } else { format!("{hidden}{OPEN}{new}{CLOSE}") }
 }
 
-pub(crate) fn hides_text(sql: &str) -> bool {
-    sql.contains(HIDDEN)
-}
-
 /// `sql`, which may have guards, with a [`replacement`] for some tokens.
 pub(crate) fn with_replaced(sql: &str, new: impl Fn(&Token) -> Option<String>) -> String {
     let (mut all, mut end, mut is_inside) = (String::new(), 0, false);

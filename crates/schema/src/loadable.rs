@@ -28,14 +28,12 @@ pub struct Loadable<'f> {
     catalog: &'f Catalog,
     /// What the loader does not get.
     pub notes: Vec<String>,
-    /// A statement has part of its text in a comment.
-    pub hides_text: bool,
 }
 
 impl<'f> Loadable<'f> {
     /// `file` holds the rows that are dumped.
     pub fn new(file: &'f Connection, catalog: &'f Catalog) -> Self {
-        Self { file, catalog, notes: Vec::new(), hides_text: false }
+        Self { file, catalog, notes: Vec::new() }
     }
 
     /// Its statement, and the columns whose values the loader needs.
@@ -157,7 +155,6 @@ impl<'f> Loadable<'f> {
         });
         // SQLite also takes a string for a name.
         let sql = if spelt != sql && is_valid(&spelt) { spelt } else { sql };
-        self.hides_text |= guards::hides_text(&sql);
         if sql.contains("\r\n") {
             self.note(format!("{name} has a name with a carriage return, which sqlite3 drops"));
         }

@@ -2,17 +2,19 @@
 
 use std::path::Path;
 
+use meshrow_core::fleet_state::FORMAT;
 use meshrow_disk::{Directory, Options};
 use tempfile::TempDir;
 
 use crate::host::{Host, member_info};
 use crate::writes::everything;
 
-const RELEASES: [&[u8]; 4] = [
+const RELEASES: [&[u8]; 5] = [
     include_bytes!("../fixtures/first-release.tar.zst"),
     include_bytes!("../fixtures/second-release.tar.zst"),
     include_bytes!("../fixtures/third-release.tar.zst"),
     include_bytes!("../fixtures/fourth-release.tar.zst"),
+    include_bytes!("../fixtures/fifth-release.tar.zst"),
 ];
 const ENDS: [&str; 3] = ["stopped", "killed", "cut"];
 const UNSENT: usize = 2500;
@@ -68,6 +70,7 @@ fn a_released_directory_or_backup_founds_a_fleet_that_takes_writes() {
         drop(dir);
         let host = Host::start(&path, Options::default());
         check_rows(&host, fixtures.path());
+        assert_eq!(host.opened.fleet_state.format(), FORMAT, "{end}");
         assert!(host.write("UPDATE t SET v = 0 WHERE k = 1").unwrap().txn.is_some());
     }
 }

@@ -10,12 +10,6 @@ use rusqlite::types::ValueRef;
 /// An `INSERT` ends at either size. One of many rows loads faster.
 const STATEMENT: (usize, usize) = (200, 64 << 10);
 
-/// Fails only in `meshrow import` before 0.5.0, whose pragmas give no rows. That would not find the
-/// text which a statement has in a comment.
-const NEEDS_FIFTH: &str =
-    "SELECT json_type('0', 'this dump needs meshrow import of 0.5.0 or later')
-    WHERE NOT EXISTS (SELECT 1 FROM pragma_table_info('sqlite_master'));";
-
 /// Gives notes on what only Meshrow gets back.
 pub fn write(
     file: &Connection,
@@ -42,9 +36,6 @@ pub fn write(
     }
     for view in &catalog.views {
         writeln!(out, "\n{};", schema.view(view)?)?;
-    }
-    if schema.hides_text {
-        writeln!(out, "\n{NEEDS_FIFTH}")?;
     }
     writeln!(out, "\nCOMMIT;\nPRAGMA ignore_check_constraints = OFF;")?;
     Ok(schema.notes)

@@ -1,7 +1,5 @@
 //! Machines that boot, and so have lost their marks.
 
-mod mixed;
-
 use std::fs;
 use std::time::{Duration, Instant};
 

@@ -1,14 +1,12 @@
 //! Disk images that are cloned or restored, and voters that restart or lose files together.
 
 use std::fs;
-use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use meshrow_fleet::{Cut, Verb};
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::harness::{BINARY, Http, TestFleet, await_reports, eventually};
@@ -350,22 +348,6 @@ fn a_forked_node_that_waits_after_a_boot_can_be_ordered_to_give_way() {
     order_over(&fleet, 0);
 }
 
-#[test]
-#[ignore = "needs the fourth release's program"]
-fn a_node_that_the_fourth_release_has_forced_out_warns_of_the_fork_and_takes_its_order() {
-    let dir = tempfile::tempdir().unwrap();
-    let program = dir.path().join("meshrow");
-    symlink(std::env::var("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set"), &program).unwrap();
-    let fleet = TestFleet::of_program(program.to_str().unwrap(), 3, 1, &[]);
-    await_voters(&fleet, 3);
-    fs::remove_file(&program).and_then(|()| symlink(BINARY, &program)).unwrap();
-    fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
-    fork_with_two_schemas(&fleet);
-    fleet.kill("n1").and_then(|_| fleet.heal()).unwrap();
-    await_warning(&fleet.n(0), "to keep this node's side");
-    order_over(&fleet, 0);
-}
-
 /// As [`fork_with_two_schemas`], after n3's eviction. The sides have met, and n0 warns of that. All
 /// nodes read their ticket from `ticket`.
 fn fork_after_an_eviction(ticket: &Path) -> TestFleet {
@@ -523,98 +505,6 @@ fn after_an_eviction_the_side_that_was_forced_out_can_be_kept() {
     answers_until_it_warns(&fleet.n(0));
     retire_by_force(&fleet.n(0), "n2");
     eventually("it has given way", || fleet.n(2).query("", "SELECT * FROM own").status == 200);
-}
-
-#[test]
-#[ignore = "needs the fourth release's program"]
-#[should_panic(expected = "the majority has stopped answering")]
-fn known_issue_after_an_eviction_a_node_that_the_fourth_release_forced_out_gives_way_unasked() {
-    let dir = tempfile::tempdir().unwrap();
-    let program = dir.path().join("meshrow");
-    symlink(std::env::var("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set"), &program).unwrap();
-    let fleet = TestFleet::of_program(program.to_str().unwrap(), 4, 1, &[]);
-    await_voters(&fleet, 4);
-    fs::remove_file(&program).and_then(|()| symlink(BINARY, &program)).unwrap();
-    fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
-    let token = fleet.n(0).post("/v1/members/n3/evict", "").token();
-    fleet.n(2).rows_after(&token, "SELECT 1");
-    fork_with_two_schemas(&fleet);
-    fleet.heal().unwrap();
-    answers_until_it_warns(&fleet.n(0));
-}
-
-/// A fleet of the fourth release, whose n0 and n1 are upgraded. `dir` holds a link to the program.
-fn half_upgraded(dir: &Path, size: usize, node_args: &[&str]) -> TestFleet {
-    let program = dir.join("meshrow");
-    symlink(std::env::var("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set"), &program).unwrap();
-    let fleet = TestFleet::of_program(program.to_str().unwrap(), size, 1, node_args);
-    await_voters(&fleet, size);
-    fs::remove_file(&program).and_then(|()| symlink(BINARY, &program)).unwrap();
-    for name in ["n0", "n1"] {
-        fleet.kill(name).and_then(|_| fleet.start(name)).unwrap();
-    }
-    // Both have recovered their votes once they can decide without n2.
-    eventually("both vote again", || {
-        fleet.converge();
-        fleet.partition("n2").unwrap();
-        let probe = format!(r#"["CREATE TABLE t{} (id INT PRIMARY KEY)"]"#, fastrand::u32(..));
-        let has_passed = fleet.n(0).post("/v1/migrations?timeout=5", &probe).status == 200;
-        fleet.heal().unwrap();
-        has_passed
-    });
-    fleet.converge();
-    fleet
-}
-
-#[test]
-#[ignore = "needs the fourth release's program"]
-fn after_an_eviction_a_majority_that_the_fourth_release_forced_out_keeps_its_side() {
-    let dir = tempfile::tempdir().unwrap();
-    let ticket = dir.path().join("ticket");
-    let fleet = half_upgraded(dir.path(), 4, &[&format!("--ticket-file={}", ticket.display())]);
-    let token = fleet.n(0).post("/v1/members/n3/evict", "").token();
-    (1..3).for_each(|index| drop(fleet.n(index).rows_after(&token, "SELECT 1")));
-    fork_with_two_schemas(&fleet);
-    let token = fleet.n(0).write("INSERT INTO own VALUES (1)").token();
-    fleet.n(1).rows_after(&token, "SELECT 1");
-    fleet.heal().unwrap();
-    let majority = [fleet.n(0), fleet.n(1)];
-    for node in &majority {
-        eventually("it is refused", || node.query("", "SELECT 1").status == 503);
-    }
-    fs::write(&ticket, ticket_of(&fleet.n(2))).unwrap();
-    for name in ["n0", "n1"] {
-        let pid = Pid::from_raw(fleet.node(name).unwrap().pid.unwrap() as i32);
-        kill_process(pid.unwrap(), Signal::HUP).unwrap();
-    }
-    for node in &majority {
-        eventually("it answers again", || {
-            let reply = node.query("", "SELECT * FROM own");
-            assert_ne!(reply.status, 400, "it has given way");
-            reply.status == 200 && reply.rows() == json!([[1]])
-        });
-        await_warning(node, "to keep this node's side");
-    }
-}
-
-#[test]
-#[ignore = "needs the fourth release's program"]
-#[should_panic(expected = "it gives no warning of the fork")]
-fn known_issue_during_an_upgrade_a_node_that_has_not_met_the_other_side_does_not_warn() {
-    let dir = tempfile::tempdir().unwrap();
-    let fleet = half_upgraded(dir.path(), 3, &[]);
-    fork_with_two_schemas(&fleet);
-    fleet.kill("n2").and_then(|_| fleet.heal()).unwrap();
-    for (from, to) in [("n1", "n2"), ("n2", "n1")] {
-        fleet.cut(Cut { from: vec![from.into()], to: vec![to.into()], ..Cut::default() }).unwrap();
-    }
-    fleet.start("n2").unwrap();
-    await_warning(&fleet.n(0), "to keep this node's side");
-    // An upgraded fleet passes the word on every second.
-    sleep(Duration::from_secs(3));
-    fleet.n(1).rows_after(&fleet.n(0).write("INSERT INTO items VALUES (1, 1)").token(), "SELECT 1");
-    let status = fleet.n(1).get("/v1/status").body;
-    assert!(status.contains("to keep this node's side"), "it gives no warning of the fork");
 }
 
 #[test]

@@ -209,32 +209,3 @@ fn a_moved_disk_keeps_its_tables_while_a_peer_is_too_busy_to_take_its_writes() {
     assert_eq!(moved.http.status()["counters"]["snapshots_installed"], 0);
     assert_eq!(fleet.n(1).rows_after(&token, "SELECT min(id) FROM items"), json!([[1]]));
 }
-
-#[test]
-#[ignore = "needs the third release's program"]
-fn a_fleet_of_the_third_release_is_upgraded_by_moving_each_node_in_turn() {
-    let third = std::env::var("MESHROW_THIRD").expect("MESHROW_THIRD is not set");
-    let fleet = TestFleet::of_program(&third, 3, 3, &[]);
-    let former: Vec<_> = fleet.all().iter().map(id_of).collect();
-    let moved = [0, 1, 2].map(|index| {
-        fleet.n(index).write(&format!("INSERT INTO items VALUES ({index}, 0)")).ok();
-        cut_power(&fleet, index);
-        if index == 0 {
-            let name = format!("--advertise=localhost:{}", fleet.node("n0").unwrap().peer.port());
-            await_reason(&start_elsewhere(&fleet, 0, 1, &[&name]).http, "format 4");
-        }
-        let held = start_elsewhere(&fleet, index, index, &[]);
-        await_reason(&held.http, "--trust-disk");
-        drop(held);
-        let node = start_elsewhere(&fleet, index, index, &["--trust-disk"]);
-        node.http.await_health();
-        await_decree(&node.http);
-        assert_eq!(id_of(&node.http), former[index]);
-        assert_eq!((node.http.members().len(), voters(&node.http).len()), (3, 3));
-        node
-    });
-    let node = &moved[0].http;
-    eventually("it has the new format", || {
-        node.status()["format"] == meshrow_core::fleet_state::FORMAT && node.count() == 3
-    });
-}

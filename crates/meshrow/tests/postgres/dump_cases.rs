@@ -113,22 +113,6 @@ fn another_sqlite_loads_the_nodes_match_of_a_blob_and_its_rounding() {
     assert_eq!(sqlite3(&file, b"SELECT a, b, c FROM t WHERE k = 2;"), b"1|0|0.0\n");
 }
 
-#[test]
-#[ignore = "needs MESHROW_FOURTH"]
-fn the_fourth_release_refuses_a_dump_whose_schema_it_would_change() {
-    let cluster = with(
-        "CREATE TABLE t (k INT PRIMARY KEY, v TEXT, g TEXT AS (concat(v, ':80')) STORED)",
-        "INSERT INTO t VALUES (1, 'a')",
-    );
-    let (dump, other) = (printed(meshrow(&cluster, &["dump"], b"")), Cluster::empty(1, &[]));
-    let mut fourth =
-        Command::new(std::env::var_os("MESHROW_FOURTH").expect("MESHROW_FOURTH is not set"));
-    fourth.args(["import", "-"]).env("MESHROW_URL", other.fleet.node("n0").unwrap().http);
-    let output = piped(&mut fourth, &dump);
-    let complaint = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && complaint.contains("0.5.0 or later"), "{complaint}");
-}
-
 fn load_into(postgres: &Postgres, cluster: &Cluster, query: &str) -> (String, String) {
     let dump = printed(meshrow(cluster, &["dump", "--format", "postgres"], b""));
     let clear = b"DROP SCHEMA public CASCADE; CREATE SCHEMA public;\n";

@@ -1,0 +1,20 @@
+//! Upgrades from every release.
+//!
+//! A running fleet is upgraded from the previous release, whose `meshrow` program
+//! `MESHROW_PREVIOUS` must name. `.ci/run` builds it. Stopped fleets of all releases come from
+//! `fixtures/`.
+
+mod forks;
+mod halted;
+#[allow(dead_code)]
+#[path = "../node/harness.rs"]
+mod harness;
+mod load;
+mod midway;
+mod mixed;
+mod refusals;
+mod released;
+mod rolling;
+mod stopped;
+mod typed;
+mod views;

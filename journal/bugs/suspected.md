@@ -4,7 +4,6 @@ These come from reading the code, or were seen once or twice. None has a test or
 
 | Kind | What may happen | More |
 |---|---|---|
-| Wrong answer | A node of 0.4.0 that leaves, and stays cut off until the format changes, may go on answering old rows. | [leaving](last_old_node_never_learns_that_it_left.md) |
 | Hang | A cloud disk with a cap on operations stopped commits for 10 s in 0.2.0. [The remedy](../capped-disk.md) has run only on an imitated one. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
 | Hang | On a full Btrfs, a running node with peers stopped answering reads in three of six trials, until there was room. A large subscription may never start under load. | [disk use](../disk-use.md) |
@@ -16,9 +15,6 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Delay | While the sides of a partition merged on a starved machine, acknowledgements took 1.1 to 2.0 s at p99. At commit 1135f295 they took 0.3 to 1.1 s. The throttle changed in between, and is the suspect. | [timelines](../catch-up-timelines.md#old-against-new) |
 | Waste | 13 of 900 nodes took a snapshot during a retry loop, though they had never been away. | [bad hour](../bad-hour-again.md#no-stampede) |
 | Delay | Beside two slow writes, a PostgreSQL block with a slow statement took 0.5 to 0.6 s to commit, and 0.05 to 0.18 s before it reused its effects. It seems to wait for one of them to end. | [running once](../running-once.md) |
-| Wrong answer | After an eviction, with 0.4.0 on one side of a fork and no tickets, the command in the warning ended all warnings. `verify` then passed on both sides. That was seen once. | [forks](fork_after_eviction_majority_gives_way.md) |
 | Wrong answer | A write that a fork's losing side made 3 s before the heal reached the kept side. That is not traced. | |
-| Wrong answer | During an upgrade, only upgraded nodes list one internal index in `sqlite_schema`. | |
 | Hang | After a flood, a node whose storage recovered behind a one-way link got no new rows until the heal. | [one-way links](lost_push_on_one_way_link_stalls_origin.md) |
-| Loss | In a fleet that mixed 0.4.0 and 0.5.0, with column changes beside large writes, all nodes came to agree on wrong rows. 0.4.0 alone gave wrong rows too, and neither 0.5.0 alone nor a mixed fleet without column changes did. So a bug of 0.4.0 is the suspect. | [that bug](added_column_beside_large_update_deletes_rows.md) |
 | Wrong answer | A directory that returns as its old member, or a renamed node's old copy, may run a key again that the fleet has dropped. | [keys](rollback_as_new_member_forgets_keys.md) |

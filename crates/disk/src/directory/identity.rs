@@ -16,7 +16,7 @@ use std::path::Path;
 use std::thread;
 use std::time::UNIX_EPOCH;
 
-use meshrow_core::fleet_state::{FORMAT, FleetState};
+use meshrow_core::fleet_state::{FORMAT, FleetState, OLDEST_LINKED_FORMAT};
 use meshrow_core::ids::{FleetId, MemberId, OriginId, TxnId};
 use serde::{Deserialize, Serialize};
 
@@ -28,14 +28,15 @@ pub const FILE: &str = "identity";
 /// A copy, for when the file is there but damaged. It names the inode of the file, not its own.
 pub const SPARE: &str = "identity.spare";
 const DRAFT: &str = "identity.new";
-/// A directory has its fleet's format, so that a program which does not understand that refuses it.
-/// But it has no older one than this, which brought the checksum.
-const LEAST_FORMAT: u32 = 2;
+/// The format that brought the checksum.
+const CHECKED_FORMAT: u32 = 2;
 /// Comes between the fields and their checksum.
 const CRC_FIELD: &str = r#","crc":"#;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Identity {
+    /// Its fleet's, so that a program which does not understand that refuses the directory. But it is
+    /// none before [`OLDEST_LINKED_FORMAT`], since no earlier release reads all that this one writes.
     format: u32,
     pub member: MemberId,
     /// Zero until the member has learned it.
@@ -126,7 +127,7 @@ impl Identity {
         let Ok(Head { format, crc }) = serde_json::from_str(&text) else { return Ok(None) };
         let computed =
             text.rsplit_once(CRC_FIELD).map(|(head, _)| crc32fast::hash(head.as_bytes()));
-        if crc != computed || crc.is_none() && (LEAST_FORMAT..=FORMAT).contains(&format) {
+        if crc != computed || crc.is_none() && (CHECKED_FORMAT..=FORMAT).contains(&format) {
             return Ok(None);
         }
         if format > FORMAT {
@@ -173,7 +174,7 @@ impl Identity {
     fn of(member: MemberId, log: u64, fleet_state: &FleetState) -> Self {
         let (fleet, held) = (fleet_state.fleet(), fleet_state.extent());
         let last = fleet_state.origins().iter().map(|(id, it)| (*id, it.version)).collect();
-        let format = fleet_state.format().max(LEAST_FORMAT);
+        let format = fleet_state.format().max(OLDEST_LINKED_FORMAT);
         let numbers = [fleet_state.schema_number(), fleet_state.decree_number()].into_iter();
         let decrees = numbers.filter_map(|it| Some((it, fleet_state.short_digest(it)?))).collect();
         Self { format, member, fleet, log, held, last, decrees, files: Files::default() }

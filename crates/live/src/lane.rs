@@ -67,6 +67,7 @@ pub fn admit(shared: &Arc<Shared>, subscription: Subscription, kind: Kind) {
     if kind == Kind::Own || subscription.shared_cost().is_none() {
         return give_own_lane(shared, subscription);
     }
+    subscription.stream.has_own_lane.store(false, Relaxed);
     let mut arrivals = shared.lanes.arrivals[kind as usize].lock();
     match &mut *arrivals {
         Some(waiting) => waiting.push(subscription),
@@ -83,7 +84,9 @@ fn give_own_lane(shared: &Arc<Shared>, subscription: Subscription) {
     let lane = Lane::new(shared, Kind::Own);
     let most = MAX_OWN_LANES.min(budget::memory() / BUDGET_FOR_LANE);
     let most = most.min(budget::socket_ceiling() / SOCKETS_FOR_LANE);
-    if shared.lanes.own.fetch_add(1, Relaxed) < most {
+    let make_room = || shared.streams.lock().make_room(|it| it.has_own_lane.load(Relaxed));
+    if shared.lanes.own.fetch_add(1, Relaxed) < most || make_room() {
+        subscription.stream.has_own_lane.store(true, Relaxed);
         return lane.spawn(subscription);
     }
     let message = format!("this node follows {most} heavy subscriptions already");

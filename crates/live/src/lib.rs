@@ -252,7 +252,7 @@ impl Streams {
         if start.from.is_some() {
             return Err(error::start_over("this node is not following that query"));
         }
-        if self.by_id.len() >= MAX_SUBSCRIPTIONS {
+        if self.by_id.len() >= MAX_SUBSCRIPTIONS && !self.make_room(|_| true) {
             let message = format!("this node has {MAX_SUBSCRIPTIONS} subscriptions already");
             return Err(ApiError::new(Code::Overloaded, message));
         }
@@ -261,6 +261,13 @@ impl Streams {
         self.by_id.insert(stream.id, stream.clone());
         self.by_topic.insert((caller.audience(), hash), stream.clone());
         Ok(stream)
+    }
+
+    /// Ends the one of these that has had no listener for longest, and says whether there was any.
+    fn make_room(&mut self, among: impl Fn(&Stream) -> bool) -> bool {
+        let unheard = self.by_id.values().filter(|it| !it.has_listeners() && among(it));
+        let oldest = unheard.min_by_key(|it| *it.left_at.lock()).cloned();
+        oldest.inspect(|it| self.end(it, error::start_over("nobody was listening"))).is_some()
     }
 
     /// Forgets a stream, so that the next client to ask for its topic starts a new one.

@@ -58,6 +58,12 @@ pub struct Listener {
     done: bool,
 }
 
+impl Drop for Listener {
+    fn drop(&mut self) {
+        *self.stream.left_at.lock() = Instant::now().into_std();
+    }
+}
+
 fn seconds(time: Duration) -> f64 {
     time.as_millis() as f64 / 1000.0
 }

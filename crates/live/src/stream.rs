@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -47,6 +48,9 @@ pub(crate) struct Stream {
     pub hash: u128,
     pub log: watch::Sender<Log>,
     pub joining: Mutex<Vec<Joiner>>,
+    /// When a listener last left it.
+    pub left_at: Mutex<Instant>,
+    pub has_own_lane: AtomicBool,
 }
 
 /// A listener that waits for its first lines.
@@ -99,7 +103,8 @@ impl Stream {
             ended: None,
         };
         let (log, joining) = (watch::Sender::new(log), Mutex::default());
-        Self { id: Id(fastrand::u128(..)), caller, hash, log, joining }
+        let (left_at, has_own_lane) = (Mutex::new(Instant::now()), AtomicBool::new(false));
+        Self { id: Id(fastrand::u128(..)), caller, hash, log, joining, left_at, has_own_lane }
     }
 
     pub fn has_listeners(&self) -> bool {

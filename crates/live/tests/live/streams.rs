@@ -268,3 +268,33 @@ async fn no_boundary_shows_half_a_transfer_however_commits_race_the_lane() {
     }
     assert_eq!(client.result(), writer.join().unwrap().query(&"SELECT ok FROM checks".into()));
 }
+
+#[tokio::test]
+async fn subscriptions_without_a_listener_give_their_places_to_new_ones_oldest_first() {
+    let node = node();
+    let query = |key: i64| Statement::new("SELECT ok FROM checks WHERE service = ?", [key.into()]);
+    let open = |key| node.listen(query(key), BOUNDARIES);
+    let mut held = Vec::new();
+    for key in 0..10_000 {
+        held.push(open(key).await.unwrap());
+    }
+    assert_eq!(open(-1).await.err().map(|error| error.code), Some(Code::Overloaded));
+    let [first, second] = [9000, 5].map(|at| held.remove(at).listener.id().to_string());
+    held.push(open(-1).await.unwrap());
+    assert!(node.live.resume(&first, BOUNDARIES).await.is_err());
+    assert!(node.live.resume(&second, BOUNDARIES).await.is_ok());
+}
+
+#[tokio::test]
+async fn streams_without_a_listener_give_up_their_own_lanes_too() {
+    let tables = (0..257).map(|it| format!("CREATE TABLE t{it} (id INTEGER PRIMARY KEY);"));
+    let (node, mut held) = (Node::new(1, &String::from_iter(tables)), Vec::new());
+    let open = async |it| node.live.updates(&format!("t{it}"), false).await;
+    while let Ok(listener) = open(held.len()).await {
+        held.push(listener);
+    }
+    let next = held.len();
+    assert_eq!(open(next).await.err().map(|error| error.code), Some(Code::Overloaded));
+    held.pop();
+    open(next).await.unwrap();
+}

@@ -114,7 +114,8 @@ fn take_over(
         return Ok(Err(Error::Storage("the node took rows from a peer's file meanwhile".into())));
     }
     let began = Instant::now();
-    let shown = writer.rearrange(ready, Commit::of_anything())?;
+    // The rows are the same, and only their pages differ.
+    let shown = writer.rearrange(ready, Commit { schema: true, ..Commit::default() })?;
     Ok(shown
         .inspect(|()| tracing::info!("compacted data.db; writes waited {:.1?}", began.elapsed())))
 }

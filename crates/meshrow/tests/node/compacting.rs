@@ -1,5 +1,6 @@
 //! Compaction beside the things that could hold it up, or spoil its copy.
 
+use std::io::{BufRead, BufReader};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
@@ -68,4 +69,37 @@ fn a_snapshot_that_is_installed_meanwhile_fails_no_compaction_and_keeps_its_rows
     });
     fleet.converge();
     assert_eq!(node.count(), 30_001);
+}
+
+#[test]
+fn streams_of_updates_and_subscriptions_go_on_through_compactions_and_miss_nothing() {
+    let (fleet, stop) = (TestFleet::up(1, 1), &AtomicBool::new(false));
+    let node = fleet.n(0);
+    node.migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").ok();
+    fill(&node, 2000);
+    node.write("DELETE FROM items").ok();
+    let open = |path: &str, body: String| {
+        let reply = node.agent.post(format!("{}{path}", node.url)).send(body).unwrap();
+        BufReader::new(reply.into_body().into_reader()).lines().map(Result::unwrap)
+    };
+    let mut updates = open("/v1/updates/later", String::new());
+    let mut rows = open("/v1/subscriptions", json!("SELECT id FROM later").to_string()).skip(2);
+    thread::scope(|scope| {
+        let _stopper = StopOnDrop(stop);
+        let compacting = scope.spawn(|| {
+            (0..5)
+                .take_while(|_| !stop.load(Relaxed))
+                .for_each(|_| _ = node.post("/v1/compact", "").ok())
+        });
+        for id in 0.. {
+            let is_last = compacting.is_finished();
+            node.write(&format!("INSERT INTO later VALUES ({id})")).ok();
+            assert_eq!(updates.next(), Some(json!({"notify": ["update", [id]]}).to_string()));
+            let change: serde_json::Value = rows.next().unwrap().parse().unwrap();
+            assert_eq!(change["change"][2], json!([id]), "{change}");
+            if is_last {
+                break;
+            }
+        }
+    });
 }

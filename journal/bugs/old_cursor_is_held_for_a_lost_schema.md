@@ -12,4 +12,4 @@
 
 **Cost.** Until that seal the feed goes on, or is held, and [an absent member delays it](old_cursor_meets_no_gap_while_a_member_is_down.md). A run whose clock was ahead may cause a needless `gap` on a node that has yet to hear of it.
 
-**Tests.** `a_cursor_that_began_on_0_4_0_meets_that_gap_too` and `a_cursor_of_0_4_0_that_already_covers_that_run_meets_a_gap`.
+**Tests.** `a_cursor_that_began_on_0_4_0_meets_that_gap_too`, and those of [the later fix](old_cursor_meets_no_gap_while_a_member_is_down.md).

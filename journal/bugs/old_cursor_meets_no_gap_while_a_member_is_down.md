@@ -6,6 +6,10 @@
 
 **Cause.** [An earlier fix](old_cursor_is_held_for_a_lost_schema.md) dates such a cursor when an upgraded node first reads it. The `gap` needs a later seal, and an absent member stops seals.
 
-**This is open.** The cursor does not say when its runs began. So until that seal, a run that the node does not know may be a new one that has yet to arrive. A `gap` for every unknown run would make consumers start over whenever their node lags.
+**Fix.** Until a later seal, a run that the node does not know may be lost or may be on its way. The feed went on as if it were on its way. Now a cursor of any release that names such a run gets `not_ready`, and a `gap` once that time is sealed. A `gap` at once would make consumers start over whenever their node lags.
 
-**Test.** `known_issue_that_a_cursor_of_0_4_0_which_already_covers_a_lost_run_meets_no_gap`.
+A refused consumer never gets its cursor back with a date. So a cursor of 0.4.0 is now dated by the start of the node that reads it, since no node of that release runs beside this one.
+
+**Cost.** A consumer that moves to a lagging node retries. On a node that is cut off it gets nothing, not even that node's own writes, if its cursor is that far ahead. `meshrow changes` gave up if its first answer was `not_ready`, and now retries.
+
+**Tests.** `a_cursor_of_0_4_0_that_already_covers_that_run_is_refused_while_a_member_is_down_then_meets_a_gap` and `the_command_waits_on_a_node_that_has_yet_to_hear_of_a_run_in_its_cursor`.

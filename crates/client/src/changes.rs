@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use meshrow_api::{FeedGap, FeedLine, RowChange, TransactionHead};
+use meshrow_api::{Code, FeedGap, FeedLine, RowChange, TransactionHead};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -151,6 +151,7 @@ impl Changes {
                 Ok(FeedLine::Error(error)) => Error::interrupted(&self.nodes[0].0.base, error),
                 Err(error) => error,
             };
+            self.has_connected |= error.code() == Some(Code::NotReady);
             self.move_on();
             self.retry_at = Some(Instant::now() + RETRY_PAUSE);
             let may_pass = match error {

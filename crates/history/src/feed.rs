@@ -96,10 +96,17 @@ impl Cursor {
         Self { fleet, floor, schema_number: fleet_state.schema_number(), versions, begun_by }
     }
 
-    /// Gives a cursor of 0.4.0 the time that it lacks. It was issued before `now`, so its origins had
-    /// begun by then. One whose clock ran ahead can only cause a needless gap.
-    pub fn complete(&mut self, fleet_state: &FleetState, now: Micros) {
-        self.begun_by.get_or_insert(now.max(fleet_state.clock()));
+    /// Gives a cursor of 0.4.0 the time that it lacks. No node of that release runs beside this one,
+    /// so its origins had begun when this one `started`. One whose clock ran ahead can only cause a
+    /// needless gap.
+    pub fn complete(&mut self, started: Micros) {
+        self.begun_by.get_or_insert(started);
+    }
+
+    /// Whether it covers writes of a run that this node has never heard of. Until the fleet has
+    /// sealed that time, nobody can say whether they are on their way or lost.
+    pub fn names_unknown_run(&self, fleet_state: &FleetState) -> bool {
+        self.versions.iter().any(|(&id, &version)| version > 1 && fleet_state.version(id) == 0)
     }
 
     /// The number of the decree that made the last schema which it has passed.
@@ -121,10 +128,7 @@ impl Cursor {
         }
         // A node knows each of the fleet's origins that began before its prune point.
         if self.begun_by.is_some_and(|time| time < fleet_state.prune_point())
-            && self
-                .versions
-                .iter()
-                .any(|(&id, &version)| version > 1 && fleet_state.version(id) == 0)
+            && self.names_unknown_run(fleet_state)
         {
             return Err(Gap::Stranded);
         }
@@ -228,31 +232,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_cursor_of_0_4_0_which_already_covers_a_lost_run_meets_a_gap_at_the_next_seal() {
-        assert_old_cursor_meets_a_gap(true);
-    }
-
-    /// No further seal comes while a member is down.
-    #[test]
-    #[should_panic(expected = "it is held")]
-    fn known_issue_that_a_cursor_of_0_4_0_which_already_covers_a_lost_run_meets_no_gap() {
-        assert_old_cursor_meets_a_gap(false);
-    }
-
-    fn assert_old_cursor_meets_a_gap(is_read_before_the_seal: bool) {
+    fn a_cursor_that_covers_a_lost_run_is_in_doubt_until_a_later_seal_and_then_meets_a_gap() {
         let (mut author, mut kept) = (Author::new(OriginId(1)), FleetState::default());
         let (name, region, http) = Default::default();
         let info = MemberInfo { name, region, address: ([127, 0, 0, 1], 1).into(), http };
         kept.apply(&author.clone().found(1, FleetId(1), MemberId(1), info));
-        // The consumer passes a schema change of a run that this side never hears of.
         let mut cursor = Cursor::at(&kept);
+        assert!(!cursor.names_unknown_run(&kept));
+        // The consumer passes a schema change of a run that this side never hears of.
         cursor.versions.insert(OriginId(2), 2);
         cursor.schema_number += 1;
-        let mut old = Cursor { begun_by: None, ..cursor.clone() };
-        if is_read_before_the_seal {
-            old.complete(&kept, 2);
-            assert!(old.goal(&kept).is_ok(), "the run may yet arrive");
-        }
+        let of_0_4_0 = |started| {
+            let mut old = Cursor { begun_by: None, ..cursor.clone() };
+            old.complete(started);
+            old
+        };
+        assert!(cursor.goal(&kept).is_ok() && cursor.names_unknown_run(&kept));
         for time in [5, 10, 15] {
             kept.apply(&author.control(&kept, time, Control::Report(kept.report())).unwrap());
         }
@@ -260,7 +255,7 @@ mod tests {
         let seal = Control::Decree { number: kept.decree_number() + 1, decree: Decree::Seal(seal) };
         kept.apply(&author.control(&kept, 20, seal).unwrap());
         assert_eq!(cursor.goal(&kept).err(), Some(Gap::Stranded));
-        old.complete(&kept, 25);
-        assert_eq!(old.goal(&kept).err(), Some(Gap::Stranded), "it is held");
+        assert_eq!(of_0_4_0(2).goal(&kept).err(), Some(Gap::Stranded));
+        assert!(of_0_4_0(25).goal(&kept).is_ok() && of_0_4_0(25).names_unknown_run(&kept));
     }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use meshrow_client::{Changes, Client, FeedEvent, Transaction};
 use meshrow_history::feed::Cursor;
@@ -256,20 +257,51 @@ fn cursor_of_0_4_0(node: &Http) -> String {
 }
 
 #[test]
-fn a_cursor_of_0_4_0_that_already_covers_that_run_meets_a_gap() {
-    let (fleet, from) = with_a_lost_run(cursor_of_0_4_0);
+fn a_cursor_of_0_4_0_that_already_covers_that_run_is_refused_while_a_member_is_down_then_meets_a_gap()
+ {
+    let (fleet, from) = with_a_lost_run(4, cursor_of_0_4_0);
     let node = fleet.n(0);
-    let mut feed = lines(&node, &from);
+    // As in an upgrade, the node starts after the last seal.
+    fleet.kill("n3").and_then(|_| fleet.stop("n0")).and_then(|_| fleet.start("n0")).unwrap();
+    node.await_health();
+    node.write("REPLACE INTO items VALUES (0, random())").ok();
+    let path = format!("/v1/changes?{from}");
+    let first_line = || node.agent.get(format!("{}{path}", node.url)).call().unwrap().status();
+    assert_eq!(first_line(), 503);
+    node.get(&path).refused(503, "not_ready", "yet to hear of");
+    fleet.start("n3").unwrap();
     // Each write brings another seal.
-    let deadline = Instant::now() + Duration::from_mins(2);
-    let gap = feed.find(|line| {
-        assert!(Instant::now() < deadline, "the feed went on");
-        if line["resume"].is_object() {
-            node.write("REPLACE INTO items VALUES (0, random())").ok();
-        }
-        line["gap"].is_object()
+    eventually("the refusal ends", || {
+        node.write("REPLACE INTO items VALUES (0, random())").ok();
+        first_line() == 200
     });
-    assert!(gap.unwrap()["gap"]["reason"].as_str().unwrap().contains("left out"));
+    let gap = story(lines(&node, &from)).1.expect("the feed went on");
+    assert!(gap["reason"].as_str().unwrap().contains("left out"), "{gap}");
+}
+
+#[test]
+fn the_command_waits_on_a_node_that_has_yet_to_hear_of_a_run_in_its_cursor() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.partition("n2").unwrap();
+    fleet.kill("n1").and_then(|_| fleet.start("n1")).unwrap();
+    eventually("it writes", || fleet.n(1).write("REPLACE INTO items VALUES (1, 0)").status == 200);
+    let mut command = Command::new(crate::harness::BINARY);
+    command.args([
+        "changes",
+        "--timeout=90",
+        "--url",
+        &fleet.n(2).url,
+        "--from",
+        &cursor_of(&fleet.n(1)),
+    ]);
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let said = BufReader::new(child.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    fleet.n(1).write("INSERT INTO items VALUES (2, 0)").ok();
+    fleet.heal().unwrap();
+    let row = BufReader::new(child.stdout.take().unwrap()).lines().nth(1);
+    child.kill().and_then(|()| child.wait()).unwrap();
+    assert!(said.contains("reconnecting") && said.contains("yet to hear of"), "{said}");
+    assert_eq!(row.unwrap().unwrap(), "+ items  id=2  value=0");
 }
 
 #[test]
@@ -282,8 +314,8 @@ fn a_cursor_that_began_on_0_4_0_meets_that_gap_too() {
     });
 }
 
-fn with_a_lost_run(cursor_of: fn(&Http) -> String) -> (TestFleet, String) {
-    let fleet = TestFleet::up(3, 1);
+fn with_a_lost_run(nodes: usize, cursor_of: fn(&Http) -> String) -> (TestFleet, String) {
+    let fleet = TestFleet::up(nodes, 1);
     let node = fleet.n(0);
     fleet.partition("n2").unwrap();
     fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
@@ -297,7 +329,7 @@ fn with_a_lost_run(cursor_of: fn(&Http) -> String) -> (TestFleet, String) {
 }
 
 fn assert_lost_run_is_a_gap(cursor_of: fn(&Http) -> String) {
-    let (fleet, from) = with_a_lost_run(cursor_of);
+    let (fleet, from) = with_a_lost_run(3, cursor_of);
     let node = fleet.n(0);
     node.write("INSERT INTO items VALUES (0, 0)").ok();
     let gap = story(lines(&node, &from)).1.expect("the feed went on");

@@ -69,11 +69,16 @@ impl Node {
     /// from now on. It keeps to `tables`, if any are given.
     pub async fn changes(
         &self,
-        from: Option<Cursor>,
+        mut from: Option<Cursor>,
         tables: &[&str],
         caller: Caller,
     ) -> Result<mpsc::Receiver<Bytes>, ApiError> {
         tables.iter().try_for_each(|name| caller.check_read(name))?;
+        if let Some(cursor) = &mut from {
+            cursor.complete(self.now().saturating_sub(self.0.started.elapsed().as_micros() as u64));
+            // The stream tells of a gap.
+            self.goal_of(cursor)?.ok();
+        }
         self.check_followed(tables, from.as_ref()).await?;
         let audience = Audience::new(caller, tables);
         self.check_served(|name| audience.follows(name)).await?;
@@ -102,6 +107,20 @@ impl Node {
             drop(place);
         });
         Ok(receiver)
+    }
+
+    /// It fails while this node cannot tell whether the cursor has a gap.
+    fn goal_of(&self, cursor: &Cursor) -> Result<Result<Goal, Gap>, ApiError> {
+        let (goal, is_in_doubt) =
+            self.0.disk.with_fleet_state(|it| (cursor.goal(it), cursor.names_unknown_run(it)));
+        // A node that is being rebuilt knows less than it did, which is no gap.
+        self.readers()?;
+        if goal.is_ok() && is_in_doubt {
+            let error = "the cursor covers writes that this node has yet to hear of, and that may \
+                         be lost: try again, here or on another node";
+            return Err(ApiError::new(Code::NotReady, error));
+        }
+        Ok(goal)
     }
 
     /// Refuses a name that no table has, unless one may have had it at the cursor or since. A feed
@@ -160,16 +179,8 @@ impl Consumer {
     async fn follow(&mut self) -> Result<std::convert::Infallible, End> {
         let (node, mut has_moved) = (self.node.clone(), false);
         loop {
-            let (committed, now) = (node.0.disk.next_commit(), node.now());
-            let goal = node.0.disk.with_fleet_state(|fleet_state| {
-                self.cursor.complete(fleet_state, now);
-                self.cursor.goal(fleet_state)
-            });
-            // A node that is being rebuilt knows less than it did, which is no gap.
-            node.readers()?;
-            let audience = &self.audience;
-            node.check_served(|name| audience.follows(name)).await?;
-            let goal = goal.map_err(End::Gap)?;
+            let committed = node.0.disk.next_commit();
+            let goal = node.goal_of(&self.cursor)?.map_err(End::Gap)?;
             has_moved |= !goal.wants.is_empty();
             let is_reached = goal.wants.is_empty() || self.send_some_of(&goal).await?;
             if is_reached {

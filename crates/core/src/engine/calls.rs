@@ -109,6 +109,16 @@ impl Engine {
         self.liveness.verdicts(&self.node, staleness)
     }
 
+    /// Whether that has caught up with every member since this node started or was cut off.
+    pub fn has_judged_members(&self, staleness: Option<Micros>) -> bool {
+        self.liveness.has_judged_all(staleness)
+    }
+
+    /// Tells a new engine whom the last one knew to be dead. They stay so until they answer.
+    pub fn recall_dead(&mut self, dead: BTreeSet<MemberId>) {
+        self.liveness.recall(dead);
+    }
+
     /// The members that are known to run on the other side of a fork.
     pub fn other_side(&self) -> impl Iterator<Item = (MemberId, Address)> {
         self.fork.reported_side(&self.node)

@@ -235,6 +235,10 @@ impl Members {
         }
     }
 
+    pub fn has_answered(&self, addr: Address) -> bool {
+        self.contacts.get(&addr).is_some_and(|contact| contact.is_confirmed(self.now))
+    }
+
     fn has_failed(&self, addr: Address) -> bool {
         self.contacts.get(&addr).is_some_and(|contact| contact.failed.is_some())
     }

@@ -270,6 +270,11 @@ impl Overlay {
         self.members.is_alive(addr)
     }
 
+    /// Whether a peer has just answered this node itself.
+    pub fn has_answered(&self, addr: Address) -> bool {
+        self.members.has_answered(addr)
+    }
+
     /// Pings a peer that may not be a neighbour, unless it has failed already. Says whether it did.
     pub fn probe(&mut self, now: Micros, addr: Address) -> bool {
         self.members.probe(now, addr, &mut self.out)

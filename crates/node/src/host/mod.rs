@@ -293,6 +293,7 @@ impl Host {
             seed: fastrand::u64(..),
         };
         let mut engine = Engine::new(boot, self.clock.now());
+        engine.recall_dead(self.node.saved_deaths());
         if let Some(rebuilding) = rebuilding {
             engine.postpone_joining(rebuilding.fleet);
         }

@@ -1,5 +1,6 @@
 //! The engine of one run, with the callers that wait for its answers.
 
+use std::collections::BTreeMap;
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
@@ -77,6 +78,15 @@ impl Running {
 
     pub fn staleness(&self) -> Option<Duration> {
         self.engine.staleness(self.clock.now()).map(Duration::from_micros)
+    }
+
+    /// Whether each member is alive. One of which this node cannot tell is left out.
+    pub fn liveness(&self) -> BTreeMap<MemberId, bool> {
+        self.engine.liveness(self.engine.staleness(self.clock.now()))
+    }
+
+    pub fn has_judged_members(&self) -> bool {
+        self.engine.has_judged_members(self.engine.staleness(self.clock.now()))
     }
 
     pub fn clock_warnings(&self) -> Vec<String> {

@@ -1,25 +1,44 @@
 //! Keeps the `meshrow_members` table current.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, io};
 
+use meshrow_core::ids::MemberId;
 use meshrow_store::{MemberRow, set_members};
 
-use super::Node;
+use super::{Node, unblock};
 use crate::host::Running;
 
 const REFRESH: Duration = Duration::from_secs(1);
-/// What an engine said counts for this long while it says nothing more.
+/// The pace until the first full verdict, for which health may wait.
+const FIRST_REFRESH: Duration = Duration::from_millis(200);
+/// What an engine said of the living counts for this long while it says nothing more.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// In the data directory. It has a line with the id of each member that is known to be dead.
+const DEAD_FILE: &str = "dead-members";
 
 /// What the engine says of the members.
-pub(crate) struct Sighting(Vec<MemberRow>);
+#[derive(Clone, Default)]
+pub(crate) struct Sighting {
+    rows: Vec<MemberRow>,
+    dead: BTreeSet<MemberId>,
+    has_judged_all: bool,
+}
+
+/// When the table last had a verdict on every member.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Judged {
+    #[default]
+    Never,
+    Until(Instant),
+    Now,
+}
 
 impl Sighting {
     pub fn of(running: &Running) -> Self {
-        let staleness = running.staleness().map(|it| it.as_micros() as u64);
-        let (fleet_state, liveness) =
-            (running.engine.fleet_state(), running.engine.liveness(staleness));
+        let (fleet_state, liveness) = (running.engine.fleet_state(), running.liveness());
         // A join by name must find one row. So a member that is alive hides one that may not be, and
         // otherwise the last to start hides the others.
         let mut members: Vec<_> = fleet_state.members().collect();
@@ -35,30 +54,70 @@ impl Sighting {
             voter: fleet_state.voters().contains(&id),
             alive: liveness.get(&id).copied(),
         });
-        Self(rows.collect())
+        let dead = liveness.iter().filter(|(_, is_alive)| !**is_alive).map(|(id, _)| *id);
+        let has_judged_all = running.has_judged_members();
+        Self { rows: rows.collect(), dead: dead.collect(), has_judged_all }
+    }
+
+    fn forget_the_living(&mut self) {
+        self.rows.iter_mut().for_each(|row| _ = row.alive.take_if(|is_alive| *is_alive));
+        self.has_judged_all = false;
     }
 }
 
 impl Node {
-    pub(crate) fn show_members(&self, Sighting(rows): Sighting) {
-        if set_members(rows) {
+    pub(crate) fn show_members(&self, sighting: Sighting) {
+        if set_members(sighting.rows) {
             self.0.live.members_changed();
         }
+        let mut judged = self.0.judged.lock();
+        if sighting.has_judged_all {
+            *judged = Judged::Now;
+        } else if *judged == Judged::Now {
+            *judged = Judged::Until(Instant::now());
+        }
+    }
+
+    /// Whether the table has had a verdict on every member within this time.
+    pub(super) fn has_judged_members(&self, within: Duration) -> bool {
+        match *self.0.judged.lock() {
+            Judged::Never => false,
+            Judged::Until(then) => then.elapsed() <= within,
+            Judged::Now => true,
+        }
+    }
+
+    /// The members that were last known to be dead. Without the file, they are found out again.
+    pub(crate) fn saved_deaths(&self) -> BTreeSet<MemberId> {
+        let text = fs::read_to_string(self.0.config.dir.join(DEAD_FILE)).unwrap_or_default();
+        text.lines().filter_map(|line| line.parse().ok()).collect()
     }
 
     /// Runs until the node stops.
     pub(crate) async fn follow_members(self) {
-        let mut rows: Vec<MemberRow> = Vec::new();
+        let (mut sighting, mut saved) = (Sighting::default(), self.saved_deaths());
         loop {
             match tokio::time::timeout(PATIENCE, self.0.engine.inspect(Sighting::of)).await {
-                Ok(Some(sighting)) => rows = sighting.0,
-                _ => rows.iter_mut().for_each(|row| row.alive = None),
+                Ok(Some(latest)) => sighting = latest,
+                _ => sighting.forget_the_living(),
             }
-            self.show_members(Sighting(rows.clone()));
+            self.show_members(sighting.clone());
+            if sighting.dead != saved && !sighting.rows.is_empty() {
+                let (path, dead) = (self.0.config.dir.join(DEAD_FILE), sighting.dead.clone());
+                if let Ok(Ok(())) = unblock(move || Ok(save(&path, &dead))).await {
+                    saved.clone_from(&sighting.dead);
+                }
+            }
+            let pace = if self.has_judged_members(Duration::MAX) { REFRESH } else { FIRST_REFRESH };
             tokio::select! {
-                () = tokio::time::sleep(REFRESH) => {}
+                () = tokio::time::sleep(pace) => {}
                 () = self.stopping() => return,
             }
         }
     }
+}
+
+/// It need not outlast a power cut, so nothing is synced.
+fn save(path: &Path, dead: &BTreeSet<MemberId>) -> io::Result<()> {
+    fs::write(path, dead.iter().map(|id| id.to_string() + "\n").collect::<String>())
 }

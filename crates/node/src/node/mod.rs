@@ -103,6 +103,7 @@ struct Shared {
     history: history::Turns,
     figures: figures::Figures,
     last_view: status::LastView,
+    judged: parking_lot::Mutex<members_table::Judged>,
     /// The warning about the last peer heard from another fleet or fork, and its time.
     estranged: parking_lot::Mutex<Option<(String, Instant)>>,
 }
@@ -142,6 +143,7 @@ impl Node {
             history: history::Turns::default(),
             figures: figures::Figures::default(),
             last_view: status::LastView::default(),
+            judged: Default::default(),
             estranged: Default::default(),
         }))
     }

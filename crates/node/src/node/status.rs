@@ -163,6 +163,7 @@ fn fleet_status(running: &Running, region: String, limits: Limits) -> Status {
     // A node that is behind itself may only have yet to apply a peer's reports.
     let is_current = status.behind <= Peer::BEHIND;
     let unreported = |id| if is_current { running.backlogs.unreported(id) } else { 0 };
+    let liveness = running.liveness();
     let peers = status.peers.into_iter().map(|peer| {
         let member = members.get(&peer.addr);
         Peer {
@@ -170,7 +171,7 @@ fn fleet_status(running: &Running, region: String, limits: Limits) -> Status {
             http: member.map(|(_, it)| it.member_info.http.clone()).unwrap_or_default(),
             region: peer.region,
             address: peer.addr.to_string(),
-            alive: peer.alive,
+            alive: peer.alive && member.is_none_or(|(id, _)| liveness.get(id) != Some(&false)),
             behind: member.map_or(0, |(id, it)| it.report().behind.saturating_add(unreported(*id))),
         }
     });
@@ -249,7 +250,7 @@ fn holdings(fleet_state: &FleetState) -> String {
 
 fn members(running: &Running) -> Vec<Member> {
     let (fleet_state, status) = (running.engine.fleet_state(), running.engine.status());
-    let alive = running.engine.running_members();
+    let (alive, liveness) = (running.engine.running_members(), running.liveness());
     let holding: HashSet<_> = status.holding_back.iter().map(|(id, _)| *id).collect();
     let members = fleet_state.members().map(|(id, member)| Member {
         id: id.to_string(),
@@ -257,7 +258,7 @@ fn members(running: &Running) -> Vec<Member> {
         region: member.member_info.region.clone(),
         address: member.member_info.address.to_string(),
         voter: fleet_state.voters().contains(&id),
-        alive: alive.contains(&id),
+        alive: alive.contains(&id) && liveness.get(&id) != Some(&false),
         last_report: fleet_state.last_heard(member),
         holds_pruning: holding.contains(&id),
         leaving: fleet_state.is_leaving(id),

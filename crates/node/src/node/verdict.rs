@@ -14,6 +14,8 @@ use crate::vitals::{self, STALL_TIME};
 const REFUSING: &str = "some of its rows differ from its peers', so it refuses their table. Status \
                         names it. Choose a side with `meshrow choose`";
 
+const UNJUDGED: &str = "it is finding out which members are alive";
+
 impl Node {
     /// The node's state and its reason. It never waits long, even while the engine is stalled.
     pub async fn verdict(&self) -> Health {
@@ -44,8 +46,9 @@ impl Node {
         let Some(max_stale) = max_stale else { return Ok(health) };
         let staleness = tokio::time::timeout(STALL_TIME, self.0.engine.inspect(Running::staleness));
         let why = match staleness.await.map(Option::flatten) {
-            Ok(Some(stale)) if stale <= max_stale => return Ok(health),
-            Ok(Some(stale)) => format!("it is {stale:.1?} stale"),
+            Ok(Some(stale)) if stale > max_stale => format!("it is {stale:.1?} stale"),
+            Ok(Some(_)) if self.has_judged_members(max_stale) => return Ok(health),
+            Ok(Some(_)) => return Err(refusal(Health { reason: Some(UNJUDGED.into()), ..health })),
             Err(_) => "its engine is stalled".into(),
             Ok(None) => {
                 "it has not caught up with a majority of the voters since it started".into()
@@ -66,6 +69,10 @@ impl Node {
         if has_just_joined && self.0.disk.with_fleet_state(FleetState::has_empty_seats) {
             let reason = "it has joined, and the fleet is seating its voters";
             return Some((State::Starting, reason.into()));
+        }
+        // A newcomer knows of no death from an earlier run.
+        if has_just_joined && !self.has_judged_members(Duration::MAX) {
+            return Some((State::Starting, UNJUDGED.into()));
         }
         let disk = self.0.disk.stats();
         let stuck = disk.stuck.or(disk.refused.first().map(|_| REFUSING.into()));

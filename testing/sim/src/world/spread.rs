@@ -174,6 +174,17 @@ impl World {
         self.run_mut(host).engine.liveness(staleness)
     }
 
+    /// Whether a running host would pass a check of its staleness, as far as that table goes.
+    pub fn has_judged_members(&mut self, host: Host) -> bool {
+        let staleness = self.staleness(host);
+        self.run_mut(host).engine.has_judged_members(staleness)
+    }
+
+    /// Tells a host that has just started of the deaths that its last run knew.
+    pub fn recall_dead(&mut self, host: Host, dead: impl IntoIterator<Item = MemberId>) {
+        self.run_mut(host).engine.recall_dead(dead.into_iter().collect());
+    }
+
     /// Whether a running host's status would name peers on the other side of a fork.
     pub fn knows_of_a_fork(&self, host: Host) -> bool {
         self.machines[host].run.as_ref().is_some_and(|run| run.engine.other_side().next().is_some())

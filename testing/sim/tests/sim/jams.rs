@@ -5,7 +5,7 @@ use meshrow_core::wire::{Envelope, Message};
 use meshrow_sim::world::Statement::{Delete, Pad, Upsert};
 use meshrow_sim::world::{Mode, Settings, World};
 
-use crate::stage::{Outcome, Stage, play, play_with};
+use crate::stage::{Outcome, SEEDS, Stage, play, play_seed, play_with};
 
 const MISSED_BYTES: usize = 3_000_000;
 
@@ -196,7 +196,7 @@ fn a_node_that_a_burst_has_overrun_replays_it_flat_out_unless_that_would_end_too
 #[test]
 fn an_overrun_node_takes_no_snapshot_because_its_neighbours_have() {
     let settings = Settings { log_travels_with_snapshot: false, ..Settings::default() };
-    play_with(7, &settings, |world| {
+    let history = |world: &mut World, is_staged: &mut bool| {
         let (returning, slow) = (1..4, 6);
         world.machines[slow].writer_speed = Some(500_000);
         returning.clone().for_each(|host| world.crash(host));
@@ -207,9 +207,17 @@ fn an_overrun_node_takes_no_snapshot_because_its_neighbours_have() {
         let last = world.commit(0, Upsert(1, 1))?;
         world.until("caught up", |world| holds_all(world, [last; 2]))?;
         let has_merged = |host| world.disk(host).log.len() < 1500;
-        assert!(returning.clone().any(has_merged) && !has_merged(slow));
+        assert!(!has_merged(slow));
+        *is_staged = returning.clone().any(has_merged);
         Ok(())
+    };
+    // For about one seed in a hundred, all three rightly catch up by a replay.
+    let staged = (0..=SEEDS).filter(|&seed| {
+        let mut is_staged = false;
+        play_seed(seed, 7, &settings, |world| history(world, &mut is_staged));
+        is_staged
     });
+    assert!(staged.count() as u64 >= SEEDS);
 }
 
 #[test]

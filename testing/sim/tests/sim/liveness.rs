@@ -167,3 +167,84 @@ fn a_member_that_died_while_a_node_was_away_is_unknown_to_it_and_then_dead() {
         });
     }
 }
+
+fn restart(world: &mut World, host: Host) -> Outcome {
+    let dead = world.liveness(host).into_iter().filter(|it| !it.1).map(|it| it.0);
+    world.kill(host);
+    world.start(host)?;
+    world.recall_dead(host, dead);
+    Ok(())
+}
+
+/// Each reader must call `victim` dead throughout, and no other member.
+fn assert_stays_dead(world: &mut World, readers: &[Host], victim: Host, time: Micros) -> Outcome {
+    let living = all_but(world, &[victim]);
+    for _ in 0..time / (250 * MILLI) {
+        assert_all_say(world, readers, &[victim], false);
+        assert_none_dead(world, readers, &living, 250 * MILLI)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_death_outlasts_a_restart_a_cut_and_a_heal_until_the_member_returns() {
+    for victim in [region(5)[1], region(7)[0]] {
+        play_abroad(|world| {
+            let reader = region(5)[0];
+            world.crash(victim);
+            world.run(15 * SECOND)?;
+            restart(world, reader)?;
+            assert_stays_dead(world, &[reader], victim, 10 * SECOND)?;
+            let cut = world.isolate(&region(5));
+            assert_stays_dead(world, &[reader], victim, 15 * SECOND)?;
+            restart(world, reader)?;
+            assert_stays_dead(world, &[reader], victim, 15 * SECOND)?;
+            world.network.heal(cut);
+            assert_stays_dead(world, &[reader], victim, 15 * SECOND)?;
+            world.start(victim)?;
+            world.run(10 * SECOND)?;
+            assert_all_say(world, &[reader], &all_but(world, &[]), true);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_region_that_is_cut_off_sees_a_neighbour_die_and_return() {
+    play_abroad(|world| {
+        let (home, victim) = (region(5), region(5)[1]);
+        let (readers, living) = ([home[0], home[2]], all_but(world, &[victim]));
+        world.isolate(&home);
+        world.run(10 * SECOND)?;
+        world.kill(victim);
+        assert_none_dead(world, &readers, &living, 10 * SECOND)?;
+        assert_stays_dead(world, &readers, victim, 10 * SECOND)?;
+        world.start(victim)?;
+        world.run(5 * SECOND)?;
+        assert_none_dead(world, &home, &all_but(world, &[]), 10 * SECOND)
+    });
+}
+
+#[test]
+fn a_node_that_was_away_has_not_judged_the_members_before_it_knows_who_died_meanwhile() {
+    for (was_stopped, away) in [(true, 1), (false, 1), (false, REGION)] {
+        play_abroad(|world| {
+            let (reader, victim) = (region(5)[0], region(7)[0]);
+            let (member, cut) = (world.disk(victim).member, world.isolate(&region(5)[..away]));
+            world.run(6 * SECOND)?;
+            world.crash(victim);
+            world.run(15 * SECOND)?;
+            world.network.heal(cut);
+            if was_stopped {
+                restart(world, reader)?;
+            }
+            for _ in 0..400 {
+                let said = world.liveness(reader).get(&member).copied();
+                assert!(said == Some(false) || said.is_none() && !world.has_judged_members(reader));
+                world.run(50 * MILLI)?;
+            }
+            assert!(world.has_judged_members(reader));
+            Ok(())
+        });
+    }
+}

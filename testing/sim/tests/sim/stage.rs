@@ -6,6 +6,9 @@ use meshrow_sim::network::Host;
 use meshrow_sim::verdict::{Check, Violation};
 use meshrow_sim::world::{Mode, Settings, Statement, World};
 
+/// How many times a history is played.
+pub const SEEDS: u64 = 8;
+
 pub type Outcome<T = ()> = Result<T, Violation>;
 
 /// Plays a history on several seeds, each with a settled fleet in one region, and then has the
@@ -15,17 +18,21 @@ pub fn play(size: usize, history: impl Fn(&mut World) -> Outcome) {
 }
 
 pub fn play_with(size: usize, settings: &Settings, history: impl Fn(&mut World) -> Outcome) {
+    (0..SEEDS).for_each(|seed| play_seed(seed, size, settings, &history));
+}
+
+pub fn play_seed(
+    seed: u64,
+    size: usize,
+    settings: &Settings,
+    history: impl FnOnce(&mut World) -> Outcome,
+) {
     let trace = std::env::var("MESHROW_SIM_TRACE").map_or(0, |level| level.parse().unwrap());
-    for seed in 0..8 {
-        let mut world = World::new(
-            seed,
-            Settings { trace, ..settings.clone() },
-            vec![&meshrow_geo::regions()[0]; size],
-        );
-        let played =
-            world.run(6 * SECOND).and_then(|()| history(&mut world)).and_then(|()| world.settle());
-        played.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-    }
+    let regions = vec![&meshrow_geo::regions()[0]; size];
+    let mut world = World::new(seed, Settings { trace, ..settings.clone() }, regions);
+    let played =
+        world.run(6 * SECOND).and_then(|()| history(&mut world)).and_then(|()| world.settle());
+    played.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
 }
 
 pub trait Stage {

@@ -7,11 +7,15 @@
 //! This node pings a suspect, and also probes it indirectly, through the voters and the suspect's
 //! region. It is dead if it answers neither, while a majority of the voters keeps answering the
 //! same probe. Nothing is sent while there are no undecided suspects.
+//!
+//! A node that is cut off from the voters calls nobody alive. It keeps the deaths that it knew of,
+//! and judges its own region, with that region's members in the voters' place.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::routing::ask_through;
 use super::witnesses::Witnesses;
+use crate::consensus::majority;
 use crate::engine::node::Node;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::token::Token;
@@ -31,6 +35,10 @@ const VOUCHED: Micros = 3 * SECOND;
 const NEIGHBOURS: usize = 2;
 /// The most suspects that one round takes up. A heal can bring a rumour about every member.
 const BATCH: usize = 16;
+/// How long after a start or a cut a node may still lack the fleet's rumours.
+const RUMOUR_TIME: Micros = 2 * SECOND;
+/// How many of its region a node that is cut off takes as witnesses.
+const LOCAL_WITNESSES: usize = 7;
 
 #[derive(Debug, Default)]
 pub struct Liveness {
@@ -40,6 +48,14 @@ pub struct Liveness {
     /// By ticket.
     inquiries: BTreeMap<u64, Inquiry>,
     round_at: Micros,
+    /// Those that this node's last run knew to be dead. It has lost that run's rumours, so the
+    /// lack of one says nothing for them.
+    recalled: BTreeSet<MemberId>,
+    /// Since when it has been in touch with the voters, without a break.
+    in_touch: Option<Micros>,
+    has_rumours: bool,
+    /// Whether it has had a verdict on every member since then.
+    has_judged_all: bool,
 }
 
 #[derive(Debug)]
@@ -82,35 +98,100 @@ fn can_tell(staleness: Option<Micros>) -> bool {
     staleness.is_some_and(|stale| stale <= KNOWS_WITHIN)
 }
 
+fn has_answered(node: &Node, id: MemberId) -> bool {
+    let member = node.durable.member(id);
+    id == node.member || member.is_some_and(|it| node.overlay.has_answered(it.member_info.address))
+}
+
+fn is_neighbour(node: &Node, id: MemberId) -> bool {
+    node.durable.member(id).is_some_and(|it| it.member_info.region == node.member_info.region)
+}
+
 impl Liveness {
+    pub fn recall(&mut self, dead: BTreeSet<MemberId>) {
+        let suspect = |id: &MemberId| (*id, Suspect { is_alive: Some(false), step: Step::Due(0) });
+        self.suspects.extend(dead.iter().map(suspect));
+        self.recalled = dead;
+    }
+
     pub fn verdicts(&self, node: &Node, staleness: Option<Micros>) -> BTreeMap<MemberId, bool> {
-        if !can_tell(staleness) {
-            return BTreeMap::new();
-        }
-        let Liveness { running, suspects, .. } = self;
-        let judged = suspects.iter().filter_map(|(id, it)| Some((*id, it.is_alive?)));
-        let running = running.iter().copied().chain(node.running_members());
-        judged.chain(running.map(|id| (id, true))).collect()
+        let judged = self.suspects.iter().filter_map(|(id, it)| Some((*id, it.is_alive?)));
+        let running = self.running.iter().copied().chain(self.running_now(node));
+        let mut verdicts: BTreeMap<_, _> = judged.chain(running.map(|id| (id, true))).collect();
+        let is_known = |id| can_tell(staleness) && (self.has_rumours || has_answered(node, id));
+        verdicts.retain(|id, is_alive| !*is_alive || is_known(*id));
+        verdicts
+    }
+
+    pub fn has_judged_all(&self, staleness: Option<Micros>) -> bool {
+        self.has_judged_all && can_tell(staleness)
     }
 
     pub fn tick(&mut self, node: &mut Node, now: Micros, staleness: Option<Micros>) {
         if now < self.round_at {
             return;
         }
-        if can_tell(staleness) {
-            self.name_suspects(node, now);
-            self.inquire(node, now);
-            self.round_at = now + ROUND;
-        } else {
-            *self = Self::default();
+        let has_stood_still = now > self.round_at + KNOWS_WITHIN;
+        if can_tell(staleness) != self.in_touch.is_some() || has_stood_still {
+            self.keep_only_deaths(now);
+            self.in_touch = can_tell(staleness).then_some(now);
         }
+        self.round_at = now + ROUND;
+        self.has_rumours = self.in_touch.is_some_and(|since| now >= since + RUMOUR_TIME);
+        self.name_suspects(node, now);
+        let witnesses = self.witnesses(node);
+        self.begin_inquiry(node, now, &witnesses);
+        self.inquire(node, now, &witnesses);
+        self.check_recalled(node, now);
+        self.has_judged_all |= self.in_touch.is_some()
+            && self.recalled.is_empty()
+            && self.suspects.values().all(|it| it.is_alive.is_some())
+            && (self.has_rumours || self.running.iter().all(|id| has_answered(node, *id)));
     }
 
-    fn name_suspects(&mut self, node: &mut Node, now: Micros) {
-        let was_running = std::mem::replace(&mut self.running, node.running_members());
+    fn keep_only_deaths(&mut self, now: Micros) {
+        self.suspects.retain(|_, it| it.is_alive == Some(false));
+        self.suspects.values_mut().for_each(|it| it.step = Step::Due(now));
+        self.inquiries.clear();
+        self.has_judged_all = false;
+    }
+
+    fn running_now(&self, node: &Node) -> BTreeSet<MemberId> {
+        let mut running = node.running_members();
+        running.retain(|id| !self.recalled.contains(id) || has_answered(node, *id));
+        running
+    }
+
+    /// Pings the recalled that may be back, and forgets those of which this run knows for itself.
+    fn check_recalled(&mut self, node: &mut Node, now: Micros) {
+        self.recalled.retain(|id| {
+            let (Some(suspect), Some(member)) = (self.suspects.get(id), node.durable.member(*id))
+            else {
+                return false;
+            };
+            if node.overlay.is_alive(member.member_info.address) {
+                node.overlay.probe(now, member.member_info.address);
+            }
+            suspect.is_alive == Some(false) && !matches!(suspect.step, Step::Closed(_))
+        });
+    }
+
+    /// Those of which a majority must answer, before a silence counts.
+    fn witnesses(&self, node: &Node) -> Vec<MemberId> {
+        if self.in_touch.is_some() {
+            return node.durable.voters().to_vec();
+        }
+        let is_dead = |id: &_| self.suspects.get(id).is_some_and(|it| it.is_alive == Some(false));
+        let members = node.durable.members().map(|(id, _)| id);
+        members.filter(|id| is_neighbour(node, *id) && !is_dead(id)).take(LOCAL_WITNESSES).collect()
+    }
+
+    fn name_suspects(&mut self, node: &Node, now: Micros) {
+        let running = self.running_now(node);
+        let was_running = std::mem::replace(&mut self.running, running);
         let mut known = std::mem::take(&mut self.suspects);
         for (id, member) in node.durable.members().filter(|it| !self.running.contains(&it.0)) {
-            let is_alive = was_running.contains(&id).then_some(true);
+            let is_alive = (self.has_judged_all && was_running.contains(&id)).then_some(true);
             let mut suspect =
                 known.remove(&id).unwrap_or(Suspect { is_alive, step: Step::Due(now) });
             let denials = node.overlay.denials(member.member_info.address);
@@ -119,8 +200,17 @@ impl Liveness {
             }
             self.suspects.insert(id, suspect);
         }
-        let mut due: Vec<_> = (self.suspects.values_mut())
-            .filter_map(|it| match it.step {
+    }
+
+    fn begin_inquiry(&mut self, node: &mut Node, now: Micros, witnesses: &[MemberId]) {
+        let is_cut_off = self.in_touch.is_none();
+        let near = witnesses.iter().filter(|id| self.running.contains(id));
+        if is_cut_off && near.count() < majority(witnesses.len()) {
+            return;
+        }
+        let mut due: Vec<_> = (self.suspects.iter_mut())
+            .filter(|(id, _)| !is_cut_off || is_neighbour(node, **id))
+            .filter_map(|(_, it)| match it.step {
                 Step::Due(at) if at <= now => Some((at, it)),
                 _ => None,
             })
@@ -135,7 +225,7 @@ impl Liveness {
         }
     }
 
-    fn inquire(&mut self, node: &mut Node, now: Micros) {
+    fn inquire(&mut self, node: &mut Node, now: Micros, witnesses: &[MemberId]) {
         let Liveness { running, suspects, inquiries, .. } = self;
         inquiries.retain(|&ticket, inquiry| {
             let asked = suspects.iter_mut().filter(|(_, it)| it.step == Step::Asked(ticket));
@@ -143,7 +233,7 @@ impl Liveness {
                 Some((*id, node.durable.member(*id)?.member_info.address, it))
             });
             let asked: Vec<_> = asked.collect();
-            let is_proved = inquiry.witnesses.prove_silence(now, node.durable.voters()).is_ok();
+            let is_proved = inquiry.witnesses.prove_silence(now, witnesses).is_ok();
             if is_proved || asked.is_empty() {
                 for (_, address, suspect) in asked {
                     let step = Step::Closed(node.overlay.denials(address));
@@ -159,7 +249,7 @@ impl Liveness {
                 let subject = Subject::new(ticket, &Token { write: None, found: None });
                 let called: Vec<_> = asked.iter().map(|(id, ..)| *id).collect();
                 ask_their_regions(node, &subject, running, &called);
-                ask_voters(node, now, &subject, inquiry, called);
+                ask_witnesses(node, now, &subject, (inquiry, witnesses), called);
             }
             true
         });
@@ -187,17 +277,17 @@ fn ask_their_regions(
 
 /// A node that reaches too few voters itself is kept fresh by one of them, or by the head of its
 /// group. So those are then asked to call the other voters as well.
-fn ask_voters(
+fn ask_witnesses(
     node: &mut Node,
     now: Micros,
     subject: &Subject,
-    inquiry: &mut Inquiry,
+    (inquiry, witnesses): (&mut Inquiry, &[MemberId]),
     mut called: Vec<MemberId>,
 ) {
-    let mut asked = BTreeSet::from_iter(node.durable.voters().iter().copied());
+    let mut asked = BTreeSet::from_iter(witnesses.iter().copied());
     inquiry.witnesses.note(now, node.member);
-    inquiry.is_relayed |= now >= inquiry.began + DIRECT_TIME
-        && !inquiry.witnesses.hears_majority(now, node.durable.voters());
+    inquiry.is_relayed |=
+        now >= inquiry.began + DIRECT_TIME && !inquiry.witnesses.hears_majority(now, witnesses);
     if inquiry.is_relayed {
         called.extend(asked.iter().filter(|it| **it != node.member));
         asked.extend(node.head_of_group());

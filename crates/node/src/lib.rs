@@ -18,6 +18,7 @@
 mod access;
 mod backlogs;
 mod budget;
+mod certificate;
 mod clock;
 mod config;
 mod gate;

@@ -125,6 +125,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     tokio::spawn(node.clone().follow_members());
     tokio::spawn(node.clone().settle_votes());
     tokio::spawn(node.clone().renew_schema());
+    tokio::spawn(node.clone().watch_certificate());
     tokio::spawn(node.clone().reload_at_each(hang_ups));
     let serving = clients.first.spawn(http::serve(listener, node.clone()));
     let pg = pg_listener.map(|listener| postgres(node.clone(), listener)).transpose();

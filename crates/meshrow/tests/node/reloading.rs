@@ -233,3 +233,42 @@ fn a_request_that_began_before_its_token_was_removed_does_not_run() {
     requests.into_iter().for_each(|mut finish| finish());
     assert!(As(&node.http, "new").query("SELECT host FROM routes").body.contains("a.example"));
 }
+
+#[test]
+fn an_expired_certificate_gets_a_warning_and_no_reload_takes_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = |name: &str| dir.path().join(name).display().to_string();
+    let install = |first_year, last_year| {
+        let mut params = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+        [params.not_before, params.not_after] =
+            [first_year, last_year].map(|it| rcgen::date_time_ymd(it, 1, 1));
+        let key = rcgen::KeyPair::generate().unwrap();
+        fs::write(path("cert"), params.self_signed(&key).unwrap().pem()).unwrap();
+        fs::write(path("key"), key.serialize_pem()).unwrap();
+    };
+    let status = |node: &Process| {
+        let mut command = Command::new(BINARY);
+        command.args(["status", "--json", "--url", &node.http.url]);
+        String::from_utf8(command.env("SSL_CERT_FILE", path("good")).output().unwrap().stdout)
+            .unwrap()
+    };
+    install(2000, 2001);
+    let mut node = Process::start(
+        path("a").as_ref(),
+        &["--tls-cert", &path("cert"), "--tls-key", &path("key")],
+    );
+    install(2000, 4000);
+    fs::copy(path("cert"), path("good")).unwrap();
+    hang_up(&node);
+    eventually("it has the good one", || status(&node).contains("ready"));
+    assert!(!status(&node).contains("certificate"));
+    for (years, words) in
+        [((2000, 2002), "expired at 2002"), ((3000, 4000), "not valid before 3000")]
+    {
+        install(years.0, years.1);
+        hang_up(&node);
+        eventually("it keeps the good one, and says why", || status(&node).contains(words));
+    }
+    node.terminate();
+    assert!(node.log.take().unwrap().join().unwrap().contains("`tls-cert` expired at 2001"));
+}

@@ -1,14 +1,19 @@
 //! Reading the tokens, the certificate, the fleet's secrets and the ticket again.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tokio::signal::unix::Signal;
 use tokio::sync::watch;
 
 use super::{Node, unblock};
+use crate::certificate::Dates;
 use crate::host::Input;
 use crate::{Access, record, secret};
+
+/// How often the certificate is looked at, for the log.
+const CERTIFICATE_CHECK: Duration = Duration::from_secs(10);
 
 impl Node {
     /// Who may use the client interfaces now.
@@ -19,6 +24,26 @@ impl Node {
     /// Hears of each later change to [`access`](Self::access).
     pub fn reloads(&self) -> watch::Receiver<Arc<Access>> {
         self.0.access.subscribe()
+    }
+
+    pub(super) fn certificate_warning(&self) -> Option<String> {
+        Dates::of(self.access().chain()).warning(SystemTime::now())
+    }
+
+    /// Logs each new warning about the certificate, since clients may be unable to ask for status.
+    pub(crate) async fn watch_certificate(self) {
+        let mut logged = None;
+        while self.access().tls().is_some() {
+            let warning = self.certificate_warning();
+            if let Some(new) = warning.as_ref().filter(|_| warning != logged) {
+                tracing::warn!("{new}");
+            }
+            logged = warning;
+            tokio::select! {
+                () = tokio::time::sleep(CERTIFICATE_CHECK) => {}
+                () = self.stopping() => return,
+            }
+        }
     }
 
     pub(crate) async fn reload_at_each(self, mut signals: Signal) {
@@ -44,6 +69,12 @@ impl Node {
         config.dir.clone_from(&self.0.config.dir);
         let (secrets, old) = (secret::load(&config)?, self.access());
         config.access.check_follows(&old)?;
+        // One that is in use already must not stand in the way of a token's removal.
+        if config.access.chain() != old.chain()
+            && let Some(fault) = Dates::of(config.access.chain()).fault(SystemTime::now())
+        {
+            bail!(fault);
+        }
         self.0.transport.set_secrets(secrets);
         *self.0.ticket.lock() = config.ticket;
         self.0.engine.send(Input::Call(Box::new(|running| running.is_judge_outdated = true)));

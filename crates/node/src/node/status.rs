@@ -53,6 +53,7 @@ impl Node {
                 .chain(self.0.transport.narrow_paths())
                 .chain(self.stalled_vote())
                 .chain(self.0.reload_warning.lock().clone())
+                .chain(self.certificate_warning())
                 .chain(disk.refused.into_iter().map(of_rows))
                 .chain(disk.snapshot_error)
                 .chain(stranded_warning(disk.stranded))

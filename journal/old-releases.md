@@ -34,6 +34,8 @@ At first a fleet at format 6 refused every member on 0.5.0. But if the two were 
 ## What stayed
 
 - The switch still waits half a minute for [a leaver of the previous release](bugs/last_old_node_never_learns_that_it_left.md). 0.5.0 needs that as 0.4.0 did.
+- Before format 4, a node still writes its file as 0.3.0 can read it. One that was upgraded too early goes back to 0.5.0, and may then give that file to such a peer.
+- `schema/src/released` reads the stored replies of an early release. Without it, a retry after the upgrade would be told to use a new key.
 - The simulator can still let a booted node skip its wait for the voters, as 0.4.0 did. That is how its histories make an old image begin a run, and so reach the guards that come later.
 
 ## Tests

@@ -68,9 +68,6 @@ pub struct StrandedOutcome {
     /// How many force has replayed without their changes to dropped tables and columns.
     #[serde(default)]
     pub partial: u64,
-    /// How many discarded ones may still take effect. Only a node of the third release discards any such.
-    #[serde(default)]
-    pub may_arrive: u64,
 }
 
 /// A stranded transaction that was not replayed.

@@ -25,7 +25,7 @@ impl FleetState {
     }
 
     /// Whether fleet states keep landmarks.
-    pub fn has_landmarks(&self) -> bool {
+    pub(super) fn has_landmarks(&self) -> bool {
         self.format() >= 3
     }
 

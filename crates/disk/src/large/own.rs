@@ -125,10 +125,7 @@ impl Own {
     fn send_preview(&mut self, rows: &[u8]) -> io::Result<()> {
         let Some((Fork::Behind(Staged { db, donor, .. }), _)) = &self.fork else { return Ok(()) };
         let Link { shared, origin } = &self.link;
-        if rows.len() >= PREVIEW_BYTES.get()
-            && donor.has_format_4()
-            && donor.members().nth(1).is_some()
-        {
+        if rows.len() >= PREVIEW_BYTES.get() && donor.members().nth(1).is_some() {
             let mut spool = Spool::new(shared.scratch());
             spool.append(|out| put_knew(out, Knew::Nothing { pruned: db.pruned() }))?;
             rows.chunks(PART_BYTES).try_for_each(|part| spool.write_all(part))?;

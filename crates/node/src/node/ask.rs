@@ -29,7 +29,6 @@ enum Message {
     AskDigest { id: u64, member: MemberId },
     Working { id: u64 },
     Digest { id: u64, digest: Result<Digest, String> },
-    // Earlier releases drop these.
     AskHistory { id: u64, member: MemberId, question: Bytes },
     History { id: u64, answer: Result<Bytes, String> },
     AskName { id: u64 },
@@ -94,10 +93,7 @@ impl Node {
     ) -> Result<Bytes, String> {
         match self.ask(at, |id| Message::AskHistory { id, member, question }).await {
             Some(Message::History { answer, .. }) => answer,
-            _ if self.0.disk.with_fleet_state(|it| it.has_format_4()) => {
-                Err(format!("it does not answer at {at}"))
-            }
-            _ => Err(format!("it does not answer at {at}, or runs an earlier release")),
+            _ => Err(format!("it does not answer at {at}")),
         }
     }
 

@@ -27,7 +27,7 @@ impl Node {
         self.check_unambiguous(word)?;
         if !self.0.disk.with_fleet_state(FleetState::has_format_4) {
             return Err(refusal(
-                "evicting needs the fleet's format 4: first upgrade or retire every member of an earlier release",
+                "evicting needs the fleet's format 4: first start every member on this release, or retire it",
             ));
         }
         self.await_keys(who).await;

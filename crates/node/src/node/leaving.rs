@@ -51,7 +51,7 @@ impl Node {
 
     pub(super) fn explain(&self, refusal: Refusal) -> ApiError {
         if !self.0.disk.with_fleet_state(|it| it.is_empty() || it.has_format_5()) {
-            let why = "nothing changed: leaving needs the fleet's format 5, so first upgrade every node. \
+            let why = "nothing changed: leaving needs the fleet's format 5, so first start every member on this release. \
                        Or stop this one, and retire it from another";
             return ApiError::new(Code::Conflict, why);
         }

@@ -128,14 +128,6 @@ impl Node {
             );
             return Err(ApiError::new(Code::Conflict, message));
         }
-        if !self.0.disk.with_fleet_state(FleetState::has_landmarks) {
-            let message = format!(
-                "nothing changed: {id} is retired here, and cannot be told to give way before the \
-                 fleet has switched to format 3. Upgrade every node and try again, or \
-                 stop the node at {address} and start it with an empty directory"
-            );
-            return Err(ApiError::new(Code::Conflict, message));
-        }
         self.0.engine.overrule(id, address);
         Ok(Some(Retired { id: id.to_string(), name: who.into(), token: stamp.to_string() }))
     }

@@ -120,9 +120,7 @@ impl MarkFile {
 
     /// The disk has synced these transactions since the last call, and so all of `fleet_state`.
     pub fn advance_by(&mut self, fleet_state: &FleetState, txns: &[Txn]) {
-        // Releases before that format read only the whole mark.
         if let (Some(whole), Some(mark), Some(file)) = (self.whole, &mut self.mark, &self.file)
-            && fleet_state.has_format_4()
             && whole.begins(file)
             && mark.step(fleet_state, self.origin, txns)
         {

@@ -80,7 +80,7 @@ impl Node {
         })?;
         if change.redefines_tables() && !self.0.disk.with_fleet_state(FleetState::has_format_4) {
             let error = "nothing changed: changing a column or dropping a CHECK needs the fleet's \
-                         format 4. First upgrade or retire every member of an earlier release";
+                         format 4. First start every member on this release, or retire it";
             return Err(ApiError::new(Code::Conflict, error));
         }
         change.nonce = fastrand::u64(..);

@@ -88,7 +88,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | Which schemas can replicate? | [Schema rules](schema-rules.md), [Poison](poison.md), [Views](views.md), [Changing columns](changing-columns.md) |
 | How do reads stay quick? | [Client threads](client-threads.md), [Quick reads](quick-reads.md), [Short of cores](short-of-cores.md) |
 | What stops one client from hurting the rest? | [Budgets](budgets.md), [Grants](grants.md), [Overload](overload.md), [Fair by cost](fair-by-cost.md) |
-| How do PostgreSQL clients work? | [Transactions](postgres-transactions.md), [Running once](running-once.md), [Dialect](postgres-dialect.md), [One translator](one-translator.md), [Ignored clauses](ignored-clauses.md), [Tools](tools.md) |
+| How do PostgreSQL clients work? | [Transactions](postgres-transactions.md), [Running once](running-once.md), [Dialect](postgres-dialect.md), [One translator](one-translator.md), [SQLite's own faults](sqlite-faults.md), [Ignored clauses](ignored-clauses.md), [Tools](tools.md) |
 | How do live queries work? | [Live queries](live-queries.md), [Incremental subscriptions](incremental-subscriptions.md) |
 | How do undo and dumps work? | [History](history.md), [Dumps](dumps.md) |
 | How does an operator see trouble? | [Verdict](verdict.md), [Monitoring](monitoring.md) |

@@ -19,7 +19,7 @@ pub(crate) fn check_added(table: &Table, definition: Tokens) -> Result<(), Error
         Ok(Some(Value::Integer(number))) => format!("Write DEFAULT {number}"),
         Ok(Some(Value::Text(text))) => format!("Write DEFAULT '{text}'"),
         Ok(Some(Value::Real(real))) => {
-            format!("Declare the column REAL, with DEFAULT {:?}", real + 0.0)
+            format!("Declare the column REAL, with DEFAULT {}", literal(real + 0.0))
         }
         Ok(Some(_)) => "Write it as a literal of the column's type".to_owned(),
         Ok(None) => refuse!(
@@ -57,7 +57,7 @@ pub(crate) fn plain(table: &Table, column: &Column) -> Option<String> {
         Value::Real(real) if *real == *real as i64 as f64 => {
             format!("(CAST({} AS REAL))", *real as i64)
         }
-        Value::Real(real) => format!("{real:?}"),
+        Value::Real(real) => literal(*real),
     };
     let is_same = || {
         let definition = format!("c {} DEFAULT {plain}", column.declared_type);
@@ -69,6 +69,18 @@ pub(crate) fn plain(table: &Table, column: &Column) -> Option<String> {
         && plain != default
         && is_same())
     .then_some(plain)
+}
+
+/// The literal for infinity. No default is [`plain`] with it before format 6.
+pub(crate) const INFINITY: &str = "9e999";
+
+fn literal(real: f64) -> String {
+    format!("{real:?}").replace("inf", INFINITY)
+}
+
+/// Whether it is a string that only the node reads as a number.
+pub(crate) fn says_inf(token: &Token) -> bool {
+    token.unquoted().trim_start().trim_start_matches(['+', '-']).eq_ignore_ascii_case("inf")
 }
 
 /// A column's default as an expression. It is the same before and after [`tidy`](crate::tidy).
@@ -150,5 +162,6 @@ fn oldest_misreads(table: &Table, column: &Column, value: &Value) -> bool {
             _ => false,
         }
     };
-    default.iter().any(|it| differs(it) || converts_otherwise(it))
+    let is_infinite = matches!(value, Value::Real(real) if real.is_infinite());
+    default.iter().any(|it| differs(it) || converts_otherwise(it) || is_infinite && says_inf(it))
 }

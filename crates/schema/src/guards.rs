@@ -20,18 +20,21 @@ const HIDDEN: &str = "/* in Meshrow: ";
 const ESCAPES: [(&str, &str); 4] = [("%", "%25"), ("*", "%2A"), ("\r", "%0D"), ("\n", "%0A")];
 
 /// The guards that a format of the fleet has. Every node's file must have the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Guarding {
     Format4,
     /// It adds those for rounding to a whole number, and for matching a blob, which needs no mark.
     Format5,
+    /// It adds those for the text `Inf`, and guards every view and virtual column, marked or not.
+    Format6,
 }
 
 impl Guarding {
     fn covers_unmarked(self, tokens: Tokens) -> bool {
         let matches = |name: String| ["like", "glob"].contains(&&*name.to_ascii_lowercase());
-        self == Self::Format5
-            && tokens.iter().filter(|it| it.is_name()).map(Token::unquoted).any(matches)
+        self == Self::Format6
+            || self == Self::Format5
+                && tokens.iter().filter(|it| it.is_name()).map(Token::unquoted).any(matches)
     }
 
     fn covers(self, sql: &str) -> bool {
@@ -145,9 +148,8 @@ pub(crate) fn raise(conn: &Connection, catalog: &Catalog, format: Guarding) -> R
 
 /// Takes them out, so that a change meets just the schema on which it was rehearsed.
 pub(crate) fn lower(conn: &Connection, catalog: &Catalog) -> Result<(), Error> {
-    let tables = Guarding::Format5.tables(catalog).map(|it| (&*it.name, &it.sql));
-    let views = catalog.views.iter().filter(|it| Guarding::Format5.covers(&it.sql));
-    let all = tables.chain(views.map(|it| (&*it.name, &it.sql)));
+    let tables = Guarding::Format6.tables(catalog).map(|it| (&*it.name, &it.sql));
+    let all = tables.chain(catalog.views.iter().map(|it| (&*it.name, &it.sql)));
     store(conn, all.map(|it| (it.0, it.1.clone())).collect())
 }
 
@@ -174,7 +176,8 @@ fn guarded_table(table: &Table, format: Guarding) -> Result<String, Error> {
                         && is_shallow(&with_guards(&table.sql, it.clone()))
             };
             let exact = hazards::in_column(table, column, expression, format).filter(fits);
-            guards.extend(exact.unwrap_or_else(|| hazards::around_column(table, expression)));
+            guards
+                .extend(exact.unwrap_or_else(|| hazards::around_column(table, expression, format)));
         }
     }
     let sql = with_guards(&table.sql, guards);
@@ -211,7 +214,7 @@ pub(crate) fn guarded_view(
             Err(error) if blames_row(&error) => Ok(None),
             Err(error) => Err(error),
         };
-    let closed = hazards::around_query(first.offset..all[all.len() - 1].end());
+    let closed = hazards::around_query(first.offset..all[all.len() - 1].end(), format);
     let exact = hazards::in_view(catalog, view, format).map(|it| (it, false));
     for (guards, is_closed) in exact.into_iter().chain([(closed, true)]) {
         let sql = with_guards(view, guards);

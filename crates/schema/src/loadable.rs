@@ -114,7 +114,7 @@ impl<'f> Loadable<'f> {
     pub fn view(&mut self, view: &View) -> Result<String, Error> {
         let (file, tokens) = (self.file, tokenize(&view.sql));
         let Some(first) = guards::query_start(&tokens) else { return Ok(view.sql.clone()) };
-        let guard = |sql: &str| guards::guarded_view(file, self.catalog, sql, Guarding::Format5);
+        let guard = |sql: &str| guards::guarded_view(file, self.catalog, sql, Guarding::Format6);
         let guarded = match doubt_in_view(self.catalog, &view.sql) {
             _ if oldest::check(&tokens).is_err() => None,
             None if !guards::is_marked(&view.sql, first) => {

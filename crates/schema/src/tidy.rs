@@ -26,7 +26,9 @@ pub fn tidy(
         for column in &table.columns {
             let key = (&column.default, table.affinity(column));
             let plain = known.entry(key).or_insert_with(|| defaults::plain(table, column));
-            defaults.extend(plain.clone().map(|plain| (&column.name, plain)));
+            let is_due =
+                |it: &String| format >= Guarding::Format6 || !it.ends_with(defaults::INFINITY);
+            defaults.extend(plain.clone().filter(is_due).map(|plain| (&column.name, plain)));
         }
         if defaults.is_empty() {
             continue;

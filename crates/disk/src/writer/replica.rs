@@ -59,7 +59,9 @@ impl Bookmarks {
     ) -> Result<(), Error> {
         let saved = SavedFleetState { log_id, position, fleet_state };
         // Every decree and every snapshot ends here.
-        if fleet_state.has_format_5() {
+        if fleet_state.has_format_6() {
+            db.tidy_schema(meshrow_schema::Guarding::Format6)?;
+        } else if fleet_state.has_format_5() {
             db.tidy_schema(meshrow_schema::Guarding::Format5)?;
         } else if fleet_state.has_format_4() {
             db.tidy_schema(meshrow_schema::Guarding::Format4)?;

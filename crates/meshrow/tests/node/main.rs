@@ -43,6 +43,7 @@ mod moving_data;
 mod narrow_paths;
 mod outside;
 mod overload;
+mod parameters;
 mod passing;
 mod pods;
 mod poison;

@@ -285,7 +285,7 @@ impl Reader<'_> {
         let base = (!self.sees(&["WHEN"])).then(|| self.expression()).transpose()?;
         let (mut tests, mut results) = (Vec::from_iter(base), Vec::new());
         while self.eat(&["WHEN"]) {
-            tests.push(self.expression()?);
+            tests.push(if base.is_some() { self.expression()? } else { self.condition()? });
             self.expect("THEN")?;
             results.push(self.expression()?);
         }

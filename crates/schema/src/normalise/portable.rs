@@ -44,7 +44,7 @@ pub(super) struct Class {
 }
 
 impl Class {
-    const INTEGER: Self = Self { text: false, fraction: false };
+    pub(super) const INTEGER: Self = Self { text: false, fraction: false };
     const NUMBER: Self = Self { text: false, fraction: true };
     pub(super) const TEXT: Self = Self { text: true, fraction: false };
     const ANY: Self = Self { text: true, fraction: true };
@@ -169,7 +169,7 @@ impl<'s> Survey<'s> {
     }
 
     /// The affinity of the type in a `CAST`.
-    fn cast_to(&self, cast: Id) -> Affinity {
+    pub(super) fn cast_to(&self, cast: Id) -> Affinity {
         Affinity::of(&render(
             self.text_of(cast).rsplit(|it| it.is("AS")).next().unwrap_or_default(),
         ))

@@ -310,7 +310,7 @@ impl Reader<'_> {
             self.elsewhere(start, |it| list(it).and_then(|x| whole(it, end).map(|()| x)))?;
         for Range { start, end } in conditions {
             let is_condition = self.tokens[start - 1].is("ON");
-            let read = if is_condition { Self::expression } else { Self::operand };
+            let read = if is_condition { Self::condition } else { Self::operand };
             self.elsewhere(start, |it| read(it).and_then(|_| whole(it, end)))?;
         }
         Ok(listed)

@@ -381,7 +381,7 @@ impl<'t> Reader<'t> {
 
     /// The expression after `word`, if that comes next.
     pub fn clause(&mut self, word: &str) -> Read {
-        if self.eat(&[word]) { self.expression().map(drop) } else { Ok(()) }
+        if self.eat(&[word]) { self.condition().map(drop) } else { Ok(()) }
     }
 
     pub fn index_hint(&mut self) {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::flow::Id;
-use super::reader::Reader;
+use super::reader::{Read, Reader};
 use super::relations::{Column, Source};
 
 #[derive(Default)]
@@ -31,6 +31,8 @@ pub(super) struct Trace {
     pub listed: BTreeSet<usize>,
     /// Each operator, function and cast, by its place.
     pub operations: BTreeMap<usize, Operation>,
+    /// By the place where it starts: the condition of each clause and each `WHEN`.
+    pub conditions: BTreeMap<usize, Id>,
     /// It has a join in parentheses, which SQLite keeps as a subquery.
     pub has_nested_join: bool,
 }
@@ -81,6 +83,13 @@ impl Reader<'_> {
             _ = it.operations.insert(at, Operation { operands: operands.into(), result })
         });
         result
+    }
+
+    /// Reads an expression that is taken as true or false.
+    pub fn condition(&mut self) -> Read<Id> {
+        let (start, value) = (self.at, self.expression()?);
+        self.note(|it| _ = it.conditions.insert(start, value));
+        Ok(value)
     }
 
     /// Notes the column whose name has just been read.

@@ -103,7 +103,7 @@ impl Draft {
                 &self.conn,
                 new,
                 &view.sql,
-                crate::Guarding::Format5,
+                crate::Guarding::Format6,
             )? {
                 Some(guarded) if guarded.is_closed => "An older one cannot read that view",
                 Some(_) => SOME,

@@ -8,20 +8,21 @@ use crate::readers::{COLUMNS, File, VALUES, expression};
 const MORE_VALUES: &str = r#"(19.99), (1.005), (1.125), (37.774929), (0.00000123), (123456789.125), (1800000000), (x''),
     (4294967297), ('2027-02-31'), ('2027-01-31 23:59:59.9997'), ('2027-01-05T09:00:00.25+09:00'), ('2027-01-05 24:00'),
     ('-3 days'), ('floor'), ('{"\u0061":1}'), ('{"a":"x\u0000y"}'), ('{"a":1.2345678901234567e-200}'), ('{a:1}'),
-    ('{"a":[0.5,"\u003c"]}'), ('[1,2]')"#;
+    ('{"a":[0.5,"\u003c"]}'), ('[1,2]'), ('Inf'), (' -inf'), (9e999)"#;
 /// Each `#` stands for an expression.
 const CALLS: &str = "#;#;#;#;#;json_valid(t ->> 'ré');julianday(CAST(# AS BLOB));r IN (SELECT 1 * #);\
     date(#);datetime(#, '+1 month');datetime(#, 'unixepoch');strftime('%s %f', #);\
     julianday(#);datetime('2027-01-31', #);json_valid(#);# ->> 'a';# -> '1';json_type(#, '$.a');json(#);\
     json_array(#);round(#, 2);round(#);printf('%s %d', #, #);printf('%.20f', #);quote(#);# * 1.2345678901234567e-200;\
     (SELECT sum(x) FROM (SELECT # AS x UNION ALL SELECT 1 UNION ALL SELECT -1));\
-    (SELECT avg(x) FROM (SELECT # AS x UNION ALL SELECT 700 UNION ALL SELECT 700));r IN (SELECT #)";
+    (SELECT avg(x) FROM (SELECT # AS x UNION ALL SELECT 700 UNION ALL SELECT 700));r IN (SELECT #);\
+    CAST(# AS REAL);# + 1;r + i;NOT #;# AND 1;# IS TRUE;iif(#, 1, 2);CASE WHEN # THEN 1 END;(SELECT 1 WHERE #)";
 
 #[test]
 #[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
 fn the_oldest_sqlite_gets_the_nodes_value_or_an_error_in_every_row() {
     let (mut rng, mut answers) = (Rng::with_seed(meshrow_seeds::seed(1)), 0);
-    let rows: Vec<_> = (1..=74).map(|k| format!("k = {k}")).collect();
+    let rows: Vec<_> = (1..=80).map(|k| format!("k = {k}")).collect();
     for (round, call) in CALLS.split(';').cycle().take(300).enumerate() {
         let mut operand = || {
             if round < CALLS.split(';').count() {
@@ -173,12 +174,12 @@ fn an_index_on_an_expression_gives_the_oldest_sqlite_the_nodes_rows() {
 
 #[test]
 #[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
-fn a_view_of_an_earlier_release_is_guarded_only_once_it_is_created_again() {
+fn a_view_of_an_earlier_release_is_guarded_from_format_6() {
     let (file, view) = (services(), "CREATE VIEW v AS SELECT k, (weight / 3) || '' AS g FROM s");
     apply(&file.node.conn, &plan_unjudged(&file.node.catalog(), &[view]).unwrap()).unwrap();
-    file.migrate("ALTER TABLE s ADD note");
+    tidy(&file.node.conn, &file.node.catalog(), Guarding::Format5).unwrap();
     assert_eq!(file.differences("g", "v", &["k = 1".into()]), "1\n");
-    file.migrate(&format!("DROP VIEW v; {view}"));
+    file.tidy();
     assert_eq!(file.differences("g", "v", &["k = 1".into()]), "");
 }
 
@@ -312,4 +313,38 @@ fn applying_an_old_views_own_text_keeps_its_rows_or_is_refused() {
     let refusal = diff(&catalog, &narrower).unwrap_err().to_string();
     assert!(refusal.contains("view a") && refusal.contains("rows"), "{refusal}");
     diff(&catalog, &narrower.replace("'2020-01-02'", "'2020-01-02 00:00:00'")).unwrap();
+}
+
+#[test]
+#[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
+fn the_oldest_sqlite_never_takes_the_text_inf_for_zero() {
+    for query in [
+        "SELECT k, CAST(host AS REAL) AS g FROM s",
+        "SELECT k, 1 AS g FROM s WHERE host",
+        "SELECT k, weight * 2 AS g FROM s",
+        "SELECT 1 AS k, sum(port) AS g FROM s",
+        "SELECT k, round(coalesce(weight, 1)) AS g FROM s",
+        "SELECT k, 1 AS g FROM s JOIN (SELECT 1) ON port",
+        "SELECT k, count(*) FILTER (WHERE host) AS g FROM s GROUP BY k",
+    ] {
+        let file = services();
+        file.node.run("UPDATE s SET host = '3'");
+        file.migrate(&format!("CREATE VIEW v AS {query}"));
+        assert!(file.program_agrees_on("g", "v"), "{query}");
+        file.node.run("UPDATE s SET host = '+Inf', port = 'inf', weight = '-Inf' WHERE k = 2");
+        assert_eq!(file.differences("g", "v", &["1".into()]), "", "{query}");
+    }
+}
+
+#[test]
+fn an_added_columns_default_does_not_read_the_text_inf_as_a_number() {
+    let (file, add) = (services(), "ALTER TABLE s ADD most REAL DEFAULT (CAST('Inf' AS REAL))");
+    let refusal = file.node.migrate(add).unwrap_err().to_string();
+    assert!(refusal.contains("DEFAULT 9e999"), "{refusal}");
+    apply(&file.node.conn, &plan_unjudged(&file.node.catalog(), &[add]).unwrap()).unwrap();
+    for (format, default) in [(Guarding::Format5, "(CAST("), (Guarding::Format6, "9e999")] {
+        tidy(&file.node.conn, &file.node.catalog(), format).unwrap();
+        let stored = file.node.rows("SELECT sql FROM sqlite_schema WHERE name = 's'").concat();
+        assert!(stored.contains(&format!("DEFAULT {default}")), "{stored}");
+    }
 }

@@ -37,7 +37,7 @@ impl File {
     }
 
     pub fn tidy(&self) {
-        tidy(&self.node.conn, &self.node.catalog(), Guarding::Format5).unwrap();
+        tidy(&self.node.conn, &self.node.catalog(), Guarding::Format6).unwrap();
     }
 
     pub fn program_agrees_on(&self, column: &str, source: &str) -> bool {
@@ -179,7 +179,7 @@ fn the_oldest_sqlite_reads_a_default_of_an_earlier_release_once_the_schema_is_ti
         let file = File::new();
         add_as_an_earlier_release(&file.node, column);
         assert!(!file.program_agrees_on("c", "a"), "{column} needs no mending");
-        tidy(&file.node.conn, &file.node.catalog(), Guarding::Format5).unwrap();
+        tidy(&file.node.conn, &file.node.catalog(), Guarding::Format6).unwrap();
         assert!(file.program_agrees_on("c", "a"), "{column}");
     }
 }
@@ -203,7 +203,7 @@ fn tidying_keeps_values_and_files_and_gives_one_schema_whenever_it_is_done() {
     for column in OLD_DEFAULTS {
         let [early, late] = [true, false].map(|is_early| {
             let node = Node { conn: rusqlite::Connection::open_in_memory().unwrap() };
-            let mend = || tidy(&node.conn, &node.catalog(), Guarding::Format5).unwrap().is_some();
+            let mend = || tidy(&node.conn, &node.catalog(), Guarding::Format6).unwrap().is_some();
             add_as_an_earlier_release(&node, column);
             let value = node.rows("SELECT quote(c) FROM a");
             assert!(!is_early || mend(), "{column}");

@@ -12,6 +12,7 @@ mod rows;
 mod schema_history;
 mod tombstones;
 pub(crate) mod unbuilt;
+mod zeros;
 
 use std::collections::hash_map::Entry;
 use std::path::{Path, PathBuf};
@@ -90,7 +91,8 @@ pub struct Local {
 enum Step {
     Rows(HlcTimestamp, Bytes),
     Schema(Change),
-    Tidy(Guarding),
+    /// With whether it changed rows.
+    Tidy(Guarding, bool),
     Sql(&'static str, Vec<Value>),
     /// Effects from another file, too many to keep.
     Unrepeatable,
@@ -102,8 +104,8 @@ fn summarise(batch: &[Step]) -> Commit {
         match step {
             Step::Rows(_, effects) => commit.effects.push(effects.clone()),
             Step::Schema(_) => commit.schema = true,
-            Step::Sql(..) | Step::Tidy(_) => {}
-            Step::Unrepeatable => return Commit::of_anything(),
+            Step::Sql(..) | Step::Tidy(_, false) => {}
+            Step::Tidy(_, true) | Step::Unrepeatable => return Commit::of_anything(),
         }
     }
     commit
@@ -513,23 +515,23 @@ impl Database {
         self.replica.versions.may_pack = true;
     }
 
-    /// Does what [`meshrow_schema::tidy`] says, as part of the batch.
+    /// Does what [`meshrow_schema::tidy`] and [`zeros`] say, as part of the batch.
     pub fn tidy_schema(&mut self, format: Guarding) -> Result<()> {
         if self.tidied != Some(format) {
             self.assert_in_batch();
-            self.tidy(format).map_err(Error::blame_storage)?;
-            self.batch.push(Step::Tidy(format));
+            let changed_rows = self.tidy(format).map_err(Error::blame_storage)?;
+            self.batch.push(Step::Tidy(format, changed_rows));
         }
         Ok(())
     }
 
-    fn tidy(&mut self, format: Guarding) -> Result<()> {
+    fn tidy(&mut self, format: Guarding) -> Result<bool> {
         self.direct.begin_sql()?;
         if let Some(catalog) = meshrow_schema::tidy(&self.conn, &self.catalog, format)? {
             self.adopt(catalog)?;
         }
         self.tidied = Some(format);
-        Ok(())
+        Ok(format >= Guarding::Format6 && self.convert_negative_zeros()?)
     }
 
     /// Runs the caller's own SQL on its own `_meshrow_` table, as part of the batch, and gives the
@@ -646,7 +648,7 @@ impl Database {
         match step {
             Step::Rows(stamp, rows) => self.replica.apply(&self.conn, *stamp, rows).map(drop),
             Step::Schema(change) => self.change_schema(change),
-            Step::Tidy(format) => self.tidy(*format),
+            Step::Tidy(format, _) => self.tidy(*format).map(drop),
             Step::Sql(sql, values) => self.own(sql, values).map(drop),
             Step::Unrepeatable => Err(Error::Storage("a merge was cut short".into())),
         }

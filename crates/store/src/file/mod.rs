@@ -30,6 +30,9 @@
 //! folded by its collation, and 5 is a blob. Both end with 0x00, and write a zero inside as 0x00
 //! 0xFF.
 //!
+//! From format 6 on, every view and virtual column may have such text, and `zeros` in `_meshrow_meta`
+//! says that no column of integers holds -0.0 any more.
+//!
 //! `pruned` in `_meshrow_meta` is the time up to which versions may have been forgotten, in 8
 //! little-endian bytes. `schema/N` there is one of the last 256 schema changes, as in its decree. N
 //! is the version that it changed, modulo 256. `unchecked` there is from 0.5.0 or earlier, and unused.

@@ -7,6 +7,7 @@ pub(crate) mod describe;
 pub(crate) mod keyed;
 pub(crate) mod limits;
 pub(crate) mod members;
+mod numbering;
 pub(crate) mod pin;
 pub(crate) mod pitfalls;
 pub(crate) mod policy;

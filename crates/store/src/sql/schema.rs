@@ -15,6 +15,7 @@ use meshrow_schema::lexer::{self, Kind, Token};
 use meshrow_schema::{Catalog, Column, Normaliser, ReleasedSpelling, Table, View};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::sql::numbering;
 use crate::{Caller, budget};
 
 /// The memory for reading one byte of a statement, at worst.
@@ -86,10 +87,14 @@ impl Schema {
         *self.hash.get_or_init(|| xxh3_128(&bytes()))
     }
 
-    /// Gives the times, UUIDs and booleans in a client's statement the forms in which they are stored.
+    /// Gives the times, UUIDs and booleans in a client's statement the forms in which they are stored,
+    /// and its numbered parameters their numbers.
     pub fn convert<'a>(&self, statement: &'a Statement) -> Result<Cow<'a, Statement>, ApiError> {
         let room = || budget::reserve(statement.sql.len() * MEMORY_FOR_BYTE + statement.size());
-        self.normaliser().convert(statement, room)
+        let Some(numbered) = numbering::renumbered(statement)? else {
+            return self.normaliser().convert(statement, room);
+        };
+        Ok(Cow::Owned(self.normaliser().convert(&numbered, room)?.into_owned()))
     }
 
     /// Converts a statement as its client wrote it, unless that reaches beyond the client's grants.

@@ -65,7 +65,7 @@ fn the_latest_write_that_assigned_a_key_spells_it_even_if_it_found_that_spelling
         ("TEXT COLLATE NOCASE", "'a'", "'A'"),
         ("TEXT COLLATE RTRIM", "'a'", "'a '"),
         ("", "1", "1.0"),
-        ("INT", "0", "-0.0"),
+        ("REAL", "0.0", "-0.0"),
     ] {
         let update = |k, v| format!("UPDATE t SET k = {k}, v = {v}");
         for latest in [update(usual, 2), format!("REPLACE INTO t VALUES ({usual}, 2)")] {

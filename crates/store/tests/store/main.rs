@@ -34,3 +34,4 @@ mod second_names;
 mod shrinking;
 mod uncomputable;
 mod workspace;
+mod zeros;

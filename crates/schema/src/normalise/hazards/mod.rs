@@ -4,6 +4,8 @@
 //! Each guard starts with a constant that is false on the node, so the node skips the rest. This
 //! text goes into every node's file, and so is part of the fleet's format.
 
+mod infinity;
+
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -21,8 +23,10 @@ use crate::{Affinity, Catalog, Column, Generated, Guarding, Table, quote};
 /// Texts to put in at offsets of a statement, in order.
 pub(crate) type Guards = Vec<(usize, String)>;
 
-/// A generated column cannot ask for the version. This holds up to 3.53 at least, and not in 3.55.
-const ANY_OLDER: &str = "date('2000-01-01 24:00') = '2000-01-01'";
+/// A generated column cannot ask for the version. This holds before 3.55.
+const ANY_OLDER: &str = "'Inf' + 0 = 0";
+/// What stands for that before format 6. It misses 3.54.
+const BEFORE_3_54: &str = "date('2000-01-01 24:00') = '2000-01-01'";
 /// This holds until fractions got 17 digits, as they have in 3.53.
 const OLD: &str = "(0.1 + 0.2) || '' = '0.3'";
 /// This holds before 3.45, by which sums and JSON's keys had become what they are.
@@ -54,6 +58,10 @@ pub(crate) fn in_view(catalog: &Catalog, view: &str, format: Guarding) -> Option
     survey_of_view(catalog, view, |survey| {
         Guard { indexes, collates, format, ..Guard::new(survey, FAIL) }.finish()
     })?
+}
+
+fn any_older(format: Guarding) -> &'static str {
+    if format >= Guarding::Format6 { ANY_OLDER } else { BEFORE_3_54 }
 }
 
 /// How many of a view's queries have a guard that copies a column of another query. SQLite puts that
@@ -105,16 +113,16 @@ pub(crate) fn on_trial(table: &Table, expression: Tokens, affinity: Affinity) ->
 }
 
 /// Fails in every older SQLite, whatever the values.
-pub(crate) fn around_column(table: &Table, expression: Tokens) -> Guards {
-    let end = expression[expression.len() - 1].end();
+pub(crate) fn around_column(table: &Table, expression: Tokens, format: Guarding) -> Guards {
+    let (end, older) = (expression[expression.len() - 1].end(), any_older(format));
     let start =
-        (expression[0].offset, format!("CASE WHEN {ANY_OLDER} THEN {} ELSE", failure_in(table)));
+        (expression[0].offset, format!("CASE WHEN {older} THEN {} ELSE", failure_in(table)));
     vec![start, (end, "END".into())]
 }
 
 /// The same for the query at these bytes.
-pub(crate) fn around_query(query: Range<usize>) -> Guards {
-    let end = format!(") WHERE CASE WHEN {ANY_OLDER} THEN {FAIL} ELSE 1 END");
+pub(crate) fn around_query(query: Range<usize>, format: Guarding) -> Guards {
+    let end = format!(") WHERE CASE WHEN {} THEN {FAIL} ELSE 1 END", any_older(format));
     vec![(query.start, "SELECT * FROM (".into()), (query.end, end)]
 }
 
@@ -150,7 +158,7 @@ impl<'g, 's> Guard<'g, 's> {
             wraps,
             bytes,
             is_trial,
-            format: Guarding::Format4,
+            format: Guarding::Format6,
         }
     }
 
@@ -199,9 +207,15 @@ impl<'g, 's> Guard<'g, 's> {
             if survey.doubt(at, operation).is_some() {
                 self.operation(at, operation)?;
             }
-            if self.is_trial || self.format == Guarding::Format5 {
+            if self.format >= Guarding::Format5 {
                 self.quirks(at, operation)?;
             }
+            if self.format >= Guarding::Format6 {
+                self.infinite_operands(at, operation)?;
+            }
+        }
+        if self.format >= Guarding::Format6 {
+            survey.trace.conditions.values().try_for_each(|&id| self.condition(id))?;
         }
         if let Some((id, affinity)) = survey.result {
             let tests = self.conversions(&[id], affinity)?;
@@ -270,7 +284,11 @@ impl<'g, 's> Guard<'g, 's> {
     /// An older SQLite takes `value` in place of these tokens if `test` holds.
     fn replace_if(&mut self, site: Range<usize>, test: &str, value: &str) -> Option<()> {
         self.check_free(site.clone())?;
-        self.wrap(site, format!("CASE WHEN {ANY_OLDER} AND ({test}) THEN {value} ELSE"), "END")
+        self.wrap(
+            site,
+            format!("CASE WHEN {} AND ({test}) THEN {value} ELSE", any_older(self.format)),
+            "END",
+        )
     }
 
     fn fail_if(&mut self, site: Range<usize>, tests: &[String]) -> Option<()> {
@@ -328,7 +346,10 @@ impl<'g, 's> Guard<'g, 's> {
                     return self.validity_on_trial(&value, self.site(*result));
                 }
                 // Older versions give 0 for NULL.
-                let end = format!(", CASE WHEN {ANY_OLDER} AND {value} IS NULL THEN 0 END)");
+                let end = format!(
+                    ", CASE WHEN {} AND {value} IS NULL THEN 0 END)",
+                    any_older(self.format)
+                );
                 self.check_free(self.site(*result))?;
                 self.wrap(self.site(*result), "nullif(".into(), &end)?;
                 // Older versions allow twice the depth.
@@ -449,7 +470,7 @@ impl<'g, 's> Guard<'g, 's> {
         if survey.word(at) == "case" {
             return self.fail_if(site, &tests);
         }
-        self.fail_beside(site, &format!("{ANY_OLDER} AND ({})", tests.join(" OR ")))
+        self.fail_beside(site, &format!("{} AND ({})", any_older(self.format), tests.join(" OR ")))
     }
 
     /// Guards a condition, and leaves it where an index can serve it.

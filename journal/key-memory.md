@@ -43,7 +43,7 @@ A UUIDv7 has its own age. A bare key counts as 24 hours old, so one comparison s
 
 ## What remains
 
-**A node's own clock.** Suppose that a node is cut off, and its clock and its client's are an hour fast. It runs the key, no peer hears of it, and its disk is replaced. The new disk refuses the key for an hour, as one from the future. After that it sees what it would see if a right clock had just made the key: the same peers, the same disk and the same request. It must run both or neither. Only keys that a node issues avoid this.
+**A node's own clock.** A running node judges keys without any leap of its clock that peers have not confirmed. But suppose that it starts while it is cut off, and its clock and its client's have become an hour fast since it stopped. It runs the key, no peer hears of it, and its disk is replaced. The new disk refuses the key for an hour, as one from the future. After that it sees what it would see if a right clock had just made the key: the same peers, the same disk and the same request. It must run both or neither. Only keys that a node issues avoid this.
 
 **Two nodes that run at once under one name** are two nodes. Each learns the other's keys as they arrive, but a retry can be quicker.
 

@@ -17,4 +17,3 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Delay | Beside two slow writes, a PostgreSQL block with a slow statement took 0.5 to 0.6 s to commit, and 0.05 to 0.18 s before it reused its effects. It seems to wait for one of them to end. | [running once](../running-once.md) |
 | Wrong answer | A write that a fork's losing side made 3 s before the heal reached the kept side. That is not traced. | |
 | Hang | After a flood, a node whose storage recovered behind a one-way link got no new rows until the heal. | [one-way links](lost_push_on_one_way_link_stalls_origin.md) |
-| Wrong answer | A directory that returns as its old member, or a renamed node's old copy, may run a key again that the fleet has dropped. | [keys](rollback_as_new_member_forgets_keys.md) |

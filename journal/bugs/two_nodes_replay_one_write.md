@@ -6,7 +6,9 @@
 
 **Cause.** A node knew only of its own replays.
 
-**Fix.** Before a replay or a discard, a node claims its writes and asks every member about them. It waits while another has claimed any, and takes those that were replayed off its list. It also looks for the replays' keys in its log, which covers a node that has left or runs 0.4.0. The retry of a keyed write succeeds on its own node from then on.
+**Fixed for good** by [a record in the fleet state](../replay-record.md). The limits below are those of 0.5.0.
+
+**The fix of 0.5.0.** Before a replay or a discard, a node claims its writes and asks every member about them. It waits while another has claimed any, and takes those that were replayed off its list. It also looks for the replays' keys in its log, which covers a node that has left or runs 0.4.0. The retry of a keyed write succeeds on its own node from then on.
 
 **Not chosen.** A decree could record replays for good. But a forced replay must work without the voters, and a crash could part the decree from the write.
 
@@ -23,4 +25,4 @@ Before format 5 there are no claims, so two nodes that act at the same moment ca
 | A decree before the replay | If the node is then lost, the others drop their copies of a write that was never replayed |
 | A decree after the replay | It leaves a window, but a much shorter one. It needs a new decree and more state that is kept for good |
 
-**Tests.** In `replays`: `a_discard_does_not_claim_a_write_that_another_node_has_replayed`, `a_write_that_two_nodes_list_is_replayed_once` and `of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write`. `a_discard_does_not_claim_a_write_whose_joined_replay_only_the_log_shows` is in `shared_lists`. `known_issue_that_force_replays_a_write_again_that_a_node_out_of_reach_has_replayed` shows the limit of force, and `known_issue_that_a_discard_claims_a_write_whose_replay_no_list_or_log_shows` the forgotten replay.
+**Tests.** In `replays`: `a_discard_does_not_claim_a_write_that_another_node_has_replayed`, `a_write_that_two_nodes_list_is_replayed_once` and `of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write`. `a_discard_does_not_claim_a_write_whose_joined_replay_only_the_log_shows` is in `shared_lists`. `force_replays_nothing_while_a_member_that_lists_the_write_too_is_out_of_reach` and `a_discard_does_not_claim_a_write_whose_replay_no_list_or_log_shows` stage the two limits.

@@ -190,6 +190,18 @@ pub struct Span {
 }
 
 impl Span {
+    pub fn of(HlcTimestamp { time, origin }: HlcTimestamp) -> Self {
+        Self { origin, first: time, last: time }
+    }
+
+    pub fn end(&self) -> HlcTimestamp {
+        HlcTimestamp { time: self.last, origin: self.origin }
+    }
+
+    pub fn covers(&self, write: HlcTimestamp) -> bool {
+        self.origin == write.origin && (self.first..=self.last).contains(&write.time)
+    }
+
     /// One for each origin of these writes.
     pub fn around(writes: &[HlcTimestamp]) -> Vec<Self> {
         let mut spans = BTreeMap::new();

@@ -18,12 +18,19 @@ pub struct Timeline {
     pub offset: i64,
     /// Stamps are ahead of the time of day until this time.
     pub level_at: Micros,
+    /// How far the time of day has leapt ahead since peers last confirmed it.
+    pub leap: Micros,
 }
 
 impl Timeline {
     /// The time of day, as well as the node knows it.
     pub fn time(&self, steady: Micros) -> Micros {
         steady.saturating_add_signed(self.offset)
+    }
+
+    /// The same without a leap that no peer has confirmed.
+    pub fn sure_time(&self, steady: Micros) -> Micros {
+        self.time(steady).saturating_sub(self.leap)
     }
 
     /// How far stamps are ahead of the time of day.

@@ -10,8 +10,8 @@
 //! - Dependencies: A count, then for each how much older its time is, and its origin. A write with
 //!   an idempotency key ends them with one on time zero, whose origin is the key's XXH3. A `Start`
 //!   begins them with one on time zero if the mark shows that the disk has lost nothing of that
-//!   origin. A replay of several stranded writes has three more on time zero before its key's, for
-//!   each origin of those writes. They carry that origin, and the first and last of its times.
+//!   origin. A replay ends them with three on time zero for each span of stranded writes: its origin,
+//!   and its first and last time. Before format 6 a replay had a key too, and spans only if it was joined.
 //! - Kind: 0 in a transaction of rows. Or 1 and a `Control`, and there are no effects. Or, since
 //!   format 6, 2 and an [`Undo`].
 //!
@@ -153,10 +153,16 @@ impl Txn {
     }
 
     pub fn tag(&self) -> Option<u64> {
-        self.deps.last().filter(|dep| dep.time == 0).map(|dep| dep.origin.0)
+        self.words().as_chunks::<3>().1.last().map(|dep| dep.origin.0)
     }
 
-    /// Says which stranded writes it makes again. Its tag must follow.
+    /// The dependencies on time zero at the end.
+    fn words(&self) -> &[HlcTimestamp] {
+        let words = self.deps.iter().rev().take_while(|dep| dep.time == 0).count();
+        &self.deps[self.deps.len() - words..]
+    }
+
+    /// Says which stranded writes it makes again.
     pub fn with_replayed(mut self, spans: &[Span]) -> Self {
         if spans.is_empty() {
             return self;
@@ -167,8 +173,7 @@ impl Txn {
     }
 
     pub fn replayed(&self) -> impl Iterator<Item = Span> {
-        let words = self.deps.iter().rev().take_while(|dep| dep.time == 0).count();
-        let spans = self.deps[self.deps.len() - words..].as_chunks::<3>().0.iter();
+        let spans = self.words().as_chunks::<3>().0.iter();
         spans.map(|words| words.map(|dep| dep.origin.0)).map(|[origin, first, last]| Span {
             origin: OriginId(origin),
             first,

@@ -304,16 +304,21 @@ impl Disk {
         crate::recovery::set_aside::members(&self.shared.db_path.with_file_name(""))
     }
 
-    /// Those of these stranded transactions that this node has replayed, each with its replay. A
+    /// Those of these stranded transactions that an earlier release replayed here, each with its replay. A
     /// `stranded.db` that cannot be read knows of none, like one that was deleted. This blocks.
     pub fn replayed_here(&self, stamps: &[HlcTimestamp]) -> Vec<(HlcTimestamp, HlcTimestamp)> {
         Stranded::replayed_here(&self.shared, stamps).unwrap_or_default()
     }
 
-    /// Forgets the stranded transactions that other nodes have replayed, which include those that
-    /// they have `told` of. This blocks.
-    pub fn follow_replays(&self, told: &[(HlcTimestamp, HlcTimestamp)]) -> Result<(), ApiError> {
-        self.with_stranded(|stranded| stranded.follow_replays(told))
+    /// The stranded transactions, and writes that those have replayed. This blocks.
+    pub fn stranded_stakes(&self) -> Result<Vec<HlcTimestamp>, ApiError> {
+        self.with_stranded(|stranded| Ok(stranded.stakes()?))
+    }
+
+    /// Tells the fleet of an earlier release's replays, which include those that members have `told` of.
+    /// This blocks.
+    pub fn record_released(&self, told: &[(HlcTimestamp, HlcTimestamp)]) -> Result<(), ApiError> {
+        self.with_stranded(|stranded| stranded.record_released(told))
     }
 
     /// Forgets these stranded transactions once `announce` has passed, unless one has taken effect. No

@@ -38,7 +38,13 @@ impl FleetState {
         (origin.version, origin.time) = (txn.id().version, stamp.time);
         let author = origin.member;
         match txn.control() {
-            None => self.last_rows = self.last_rows.max(stamp.time),
+            None => {
+                self.last_rows = self.last_rows.max(stamp.time);
+                // One with a key is from before format 6, which some nodes may have and others not.
+                if txn.tag().is_none() {
+                    self.note_replayed(stamp.origin, txn.replayed());
+                }
+            }
             Some(Control::Found { .. } | Control::FoundInFormat1 { .. } | Control::Reservation) => {
             }
             Some(Control::Understands(format)) => origin.understands = *format,

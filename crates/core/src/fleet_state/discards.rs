@@ -26,9 +26,7 @@ impl FleetState {
     }
 
     pub fn is_discarded(&self, write: HlcTimestamp) -> bool {
-        let covers =
-            |it: &Span| it.origin == write.origin && (it.first..=it.last).contains(&write.time);
-        self.decreed.discarded.iter().any(covers)
+        self.decreed.discarded.iter().any(|it| it.covers(write))
     }
 
     pub(super) fn discard(&mut self, spans: &[Span]) {

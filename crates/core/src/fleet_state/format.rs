@@ -86,7 +86,9 @@ pub(super) struct DecreedSince6 {}
 /// What format 6 added that follows from other transactions. It must stay at its default until then.
 /// `FleetState::merged` must merge each field.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct HeldSince6 {}
+pub(super) struct HeldSince6 {
+    pub replayed: super::replays::Replayed,
+}
 
 /// The fields that a fleet state has in every format.
 struct Common<L>(L);

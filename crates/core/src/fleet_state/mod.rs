@@ -20,6 +20,7 @@ mod outset;
 mod position;
 mod prunable;
 mod released;
+mod replays;
 mod retirement;
 mod seats;
 mod succession;

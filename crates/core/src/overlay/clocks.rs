@@ -62,6 +62,8 @@ pub struct Clocks {
     /// The offset that peers last confirmed, or that of a later stamp. A node that is its whole
     /// fleet has none.
     last_known: Option<i64>,
+    /// The offset that peers last confirmed in this run, whatever has been stamped since.
+    confirmed: Option<i64>,
     /// The newest time that the node held at its start, and how long at least it had held that.
     downtime: (Micros, Micros),
     /// When stamps last leapt ahead.
@@ -211,6 +213,11 @@ impl Clocks {
             // It was worked out for another time of day.
             self.timeline.level_at = 0;
         }
+        if self.error.is_some() || self.last_known.is_none() {
+            self.confirmed = self.error.map(|_| offset);
+        }
+        let leap = self.confirmed.map_or(0, |it| offset.saturating_sub(it).max(0).unsigned_abs());
+        self.timeline.leap = if leap > TOLERANCE { leap } else { 0 };
         self.timeline.offset = offset;
     }
 

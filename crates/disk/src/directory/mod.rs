@@ -31,9 +31,10 @@
 //!   file. 0.3.0 had a table `bases` and a column `basis` of `effects`, which a start converts.
 //!   0.1.0 and 0.2.0 kept no basis, so a start gives one that is marked as inferred to each
 //!   transaction that fits its schema. Table `whole` has the stamps of the transactions that came
-//!   whole from the log, and table `settled` those that were replayed or discarded. There, a time
-//!   of 0 names an origin whose writes were kept, and an origin of 0 a time up to which no replay
-//!   covers unlisted writes.
+//!   whole from the log, and table `settled` those that were replayed or discarded. There, an
+//!   origin of 0 gives a time up to which no replay covers unlisted writes. Table `held` has how far
+//!   the node held each stranded origin, and table `carried` the spans that each stranded replay
+//!   named, under a stamp of 0 if the log had lost it. 0.5.0 noted its replays in table `replays`.
 //!
 //! A backup is the pages of a `data.db` with no seal, marked as having no WAL. Then come the 16
 //! bytes `Meshrow backup\n\0`, and the XXH3-128 of the pages, little-endian. Backups of formats 2

@@ -7,10 +7,10 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_model::{ApiError, Code};
 
-use super::{Fate, Stranded, plain, stamp_of, stamps};
+use super::{Fate, Stranded, plain, record, stamp_of, stamps};
 use crate::Error;
 
-/// The most spans in one decree. Before format 5 that is all, since more would push others out.
+/// The most spans in one decree.
 const SPANS_AT_ONCE: usize = 256;
 /// The most in one discard, since the fleet keeps them for good.
 const MAX_SPANS: usize = 32 * SPANS_AT_ONCE;
@@ -26,7 +26,7 @@ impl Stranded<'_> {
         stamps: &[HlcTimestamp],
         announce: impl FnMut(Vec<Span>) -> Result<(), ApiError>,
     ) -> Result<(), ApiError> {
-        self.forget_replayed(&self.already_replayed()?)?;
+        self.forget(&self.already_replayed()?, Fate::Replayed).map_err(plain)?;
         let listed: HashSet<_> = self.stamps()?.into_iter().collect();
         let fleet = self.shared.committed.lock().fleet_state.clone();
         if !stamps.iter().all(|it| listed.contains(it) || fleet.is_discarded(*it)) {
@@ -35,19 +35,15 @@ impl Stranded<'_> {
             return Err(ApiError::new(Code::Conflict, error));
         }
         let spans = self.spans_to_discard(stamps).map_err(plain)?;
-        let most = if fleet.has_format_5() { MAX_SPANS } else { SPANS_AT_ONCE };
-        if fleet.has_format_4() && spans.len() > most.max(Span::around(stamps).len()) {
-            let remedy = match spans.len() {
-                ..=MAX_SPANS => "First upgrade every member",
-                _ => "To give them up, delete stranded.db on each node that lists them",
-            };
+        if spans.len() > MAX_SPANS.max(Span::around(stamps).len()) {
             let error = format!(
-                "nothing was discarded: these writes alternate over {most} times with replayed \
-                 ones. {remedy}"
+                "nothing was discarded: these writes alternate over {MAX_SPANS} times with replayed \
+                 ones. To give them up, delete stranded.db on each node that lists them"
             );
             return Err(ApiError::new(Code::TooLarge, error));
         }
         spans.chunks(SPANS_AT_ONCE).map(Vec::from).try_for_each(announce)?;
+        record::forget_unlogged(&self.conn).map_err(plain)?;
         Ok(self.forget(stamps, Fate::Discarded).map_err(plain)?)
     }
 
@@ -82,6 +78,7 @@ impl Stranded<'_> {
                 discarded.truncate(discarded.partition_point(|it| it.time < stamp.time));
             }
         }
+        record::forget_unlogged(&self.conn)?;
         self.forget(&discarded, Fate::Discarded)
     }
 }

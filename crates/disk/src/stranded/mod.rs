@@ -36,6 +36,7 @@ pub use self::basis::Basis;
 pub use self::descent::Descent;
 pub use self::earlier::{disown, infer_basis};
 pub use self::replay::Replay;
+use self::replay::record;
 use crate::recovery::set_aside;
 use crate::snapshot::Context;
 use crate::threads::shared::Shared;
@@ -52,6 +53,10 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS settled (
         time INTEGER, origin INTEGER, is_discarded INTEGER NOT NULL,
         PRIMARY KEY (time, origin)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS held (origin INTEGER PRIMARY KEY, time INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS carried (
+        time INTEGER, origin INTEGER, of INTEGER, first INTEGER, last INTEGER,
+        PRIMARY KEY (time, origin, of, first)) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS effects_by_stamp ON effects (time, origin)";
 const RESCUE: &str = "read what you can from its column `sql`, then delete it and restart the node";
 /// A listing shows this many transactions, and this many row changes of each.
@@ -226,16 +231,19 @@ pub fn keep_from_replica(
     give_up_until(dir, first.map_or(pruned, |txn| pruned.min(txn.stamp().time - 1)))
 }
 
-/// Notes whose writes have been kept, since later ones may have overwritten all of an origin's.
+/// Notes whose writes have been kept, since later ones may have overwritten all of an origin's. Call it
+/// after the log's are kept: it also notes what the replays that are not among those stood for.
 pub fn note_origins(dir: &Directory, own: &FleetState, fleet: &FleetState) -> Result<(), Error> {
     let mut conn = open(&dir.path().join(FILE))?;
     let txn = conn.transaction().map_err(plain)?;
     for (&origin, held) in own.origins() {
         if !fleet.has_record_of(HlcTimestamp { time: held.time, origin }) {
-            let sql = "REPLACE INTO settled VALUES (0, ?, false)";
-            txn.execute(sql, [origin.0.cast_signed()]).map_err(plain)?;
+            let sql = "REPLACE INTO held (time, origin) VALUES (?, ?)";
+            txn.execute(sql, columns(HlcTimestamp { time: held.time, origin })).map_err(plain)?;
         }
     }
+    let unlogged = own.replayed_beyond(fleet, &record::all_carried(&txn).map_err(plain)?);
+    record::carry(&txn, HlcTimestamp::default(), &unlogged).map_err(plain)?;
     txn.commit().map_err(plain)
 }
 
@@ -303,12 +311,15 @@ fn keep_logged(
     records: impl Iterator<Item = Result<Record, meshrow_log::Error>>,
     is_stranded: impl Fn(&Txn) -> bool,
 ) -> Result<bool, Error> {
-    let mut whole = true;
+    let (mut whole, mut replays) = (true, Vec::new());
     keep(dir, basis, true, |add| {
         for record in records {
             let txn = record.ok().and_then(|record| Txn::decode(record.payload).ok());
             whole &= txn.is_some();
             let Some(txn) = txn.filter(&is_stranded) else { continue };
+            if !txn.rows().is_empty() && txn.replayed().next().is_some() {
+                replays.push((txn.stamp(), Vec::from_iter(txn.replayed())));
+            }
             let mut effects = EffectReader::new(txn.rows());
             while let Ok(Some(effect)) = effects.read() {
                 add(txn.stamp(), effect)?;
@@ -316,7 +327,12 @@ fn keep_logged(
         }
         Ok(())
     })?;
-    Ok(whole)
+    let mut conn = open(&dir.path().join(FILE))?;
+    let txn = conn.transaction().map_err(plain)?;
+    for (replay, spans) in replays {
+        record::carry(&txn, replay, &spans).map_err(plain)?;
+    }
+    txn.commit().map_err(plain).map(|()| whole)
 }
 
 /// Whether [`salvage`] has anything to look at.

@@ -1,6 +1,7 @@
 //! Writes stranded transactions again, each as one new transaction.
 
-mod elsewhere;
+pub(super) mod record;
+mod released;
 pub(super) mod seen;
 
 use std::collections::HashSet;
@@ -11,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use bytes::Bytes;
 use meshrow_core::control::Span;
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{HlcTimestamp, Micros};
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{self, EffectReader, EffectWriter};
 use meshrow_core::txn::MAX_ROWS_BYTES;
 use meshrow_history::undo::max_undo_bytes;
@@ -21,14 +22,12 @@ use meshrow_store::{Database, Local, Spool};
 use parking_lot::Mutex;
 use rusqlite::Row;
 
-use self::elsewhere::Replayed;
 use self::seen::Seen;
 use super::bases::{self, Bases};
 use super::basis::{Fitted, Fitter, Source};
 use super::earlier::before_renames;
 use super::rivals::Rivals;
-use super::{LISTED, Stranded, columns, give_up, plain, stamp_of, stamps};
-use crate::client::replies::{self, Key};
+use super::{Fate, LISTED, Stranded, columns, plain, stamp_of, stamps};
 use crate::writer::queue::{Terms, Work};
 use crate::{Error, Written};
 
@@ -37,14 +36,20 @@ const GROUP: (usize, usize) = (256, 4 << 20);
 const DISCARDED: &str = "it is whole only with a transaction that was discarded on another node";
 const JUST_DROPPED: &str = "a table or column that it changed was dropped during the replay";
 const OUT_OF_TURN: &str = "it came to the writer before an earlier one";
+const REPLAYED: &str = "it has been replayed";
+const PART_SETTLED: &str = "it replays writes of which some have since been replayed or discarded";
 const FOLLOWS: &str = "it changes a row of an earlier transaction that was skipped";
 
 /// A stranded transaction on its way to the writer.
 #[derive(Default)]
 pub struct Replay {
     written: HlcTimestamp,
-    /// If it stands for several transactions, those that other nodes need not replay.
-    pub joined: Vec<Span>,
+    /// All that it stands for.
+    pub spans: Vec<Span>,
+    /// Those that its transactions stood for, since they were replays themselves.
+    carried: Vec<Span>,
+    /// It stands for several transactions.
+    is_joined: bool,
     rows: Bytes,
     /// Why it does not fit today's schema, if so.
     misfit: Option<String>,
@@ -72,6 +77,7 @@ impl Replay {
         mut self,
         db: &mut Database,
         stamp: HlcTimestamp,
+        fleet: &FleetState,
     ) -> Result<meshrow_store::Result<Local>, Error> {
         if let Some((place, next)) = &self.turn
             && next.compare_exchange(*place, place + 1, SeqCst, SeqCst).is_err()
@@ -80,6 +86,15 @@ impl Replay {
                 Code::Conflict,
                 OUT_OF_TURN,
             ))));
+        }
+        if !self.is_joined
+            && (fleet.is_replayed(self.written) || record::are_replayed(&self.carried, fleet))
+        {
+            return Ok(Err(meshrow_store::Error::Client(ApiError::new(Code::Conflict, REPLAYED))));
+        }
+        if self.carried.iter().any(|it| fleet.is_any_replayed(*it) || fleet.is_discarded(it.end()))
+        {
+            self.misfit = Some(PART_SETTLED.into());
         }
         let why = match self.objection(db)? {
             Some(why) => why,
@@ -124,7 +139,7 @@ impl Replay {
 }
 
 impl Stranded<'_> {
-    /// Writes each again, oldest first. An idempotency key keeps a crash from making any count
+    /// Writes each again, oldest first. The fleet state keeps a crash from making any count
     /// twice. Without `force`, one that might undo what the fleet has done stays in the list.
     /// So does, even with it, one that does not fit the fleet's tables, and any that builds on that.
     pub fn replay(
@@ -133,6 +148,11 @@ impl Stranded<'_> {
         renames: &[String],
         acknowledge: impl Fn() -> Result<(), ApiError>,
     ) -> Result<StrandedOutcome, ApiError> {
+        let earlier = self.already_replayed()?;
+        if !earlier.is_empty() {
+            acknowledge()?;
+            self.forget(&earlier, Fate::Replayed).map_err(plain)?;
+        }
         let all = stamps(&self.conn, -1).map_err(plain)?;
         if all.is_empty() {
             return Ok(StrandedOutcome::default());
@@ -140,8 +160,7 @@ impl Stranded<'_> {
         // What is left of a transaction that the log had lost is whole only with those that came later.
         let are_joined = self.count_whole().map_err(plain)? < all.len();
         let mut units = all.chunks(if are_joined { all.len() } else { 1 }).peekable();
-        self.give_up_foreign()?;
-        let span = self.span().map_err(plain)?;
+        let given_up = record::given_up(&self.conn).map_err(plain)?;
         let (catalog, fleet_state) = self.shared.on_writer(|writer| {
             Ok((writer.replica.db.catalog().clone(), writer.replica.fleet_state.clone()))
         })?;
@@ -166,19 +185,11 @@ impl Stranded<'_> {
             }
             let submit = |unit: &[HlcTimestamp], turn| {
                 let (rivals, skipped) = (rivals.clone(), Arc::clone(&skipped));
-                let joined = if are_joined { self.spans_of(unit, span.0)? } else { Vec::new() };
+                let (spans, carried) = self.names_of(unit, are_joined, given_up).map_err(plain)?;
+                let rows = self.rows(unit, &fitter, &bases)?;
                 let replay =
-                    Replay { joined, rivals, skipped, turn, ..self.rows(unit, &fitter, &bases)? };
-                let key = if are_joined {
-                    Key::of_replays(all[0], span)
-                } else {
-                    Key::of_replay(unit[0])
-                };
-                Ok::<_, ApiError>((
-                    replay.rows.len(),
-                    replay.is_partial,
-                    self.submit(replay, key?, None)?,
-                ))
+                    Replay { spans, carried, is_joined: are_joined, rivals, skipped, turn, ..rows };
+                Ok::<_, ApiError>((replay.rows.len(), replay.is_partial, self.submit(replay)?))
             };
             let (mut answers, mut bytes, next) = (Vec::new(), 0, Arc::default());
             while let Some(unit) = units.next_if(|_| answers.len() < GROUP.0 && bytes < GROUP.1) {
@@ -195,22 +206,23 @@ impl Stranded<'_> {
                     answer => answer,
                 };
                 match answer {
-                    Ok(replay) => {
-                        done.extend(unit.iter().map(|it| (*it, Some(replay.token))));
+                    Ok(_) => {
+                        done.extend(unit);
+                        outcome.transactions += unit.len() as u64;
                         outcome.partial += if is_partial { unit.len() as u64 } else { 0 };
                     }
+                    Err(error) if error.error == REPLAYED => done.extend(unit),
                     Err(error) if error.code == Code::Conflict => {
                         note_skipped(&mut outcome, unit, &error)
                     }
                     Err(error) => return Err(error),
                 }
             }
-            if are_joined && let Some(&(_, Some(replay))) = done.first() {
-                self.note_replayed_until(span.0, replay, &bases)?;
-            }
-            if units.peek().is_none() && outcome.skipped == 0 && !are_joined {
-                let nothing = Replay { written: all[0], ..Replay::default() };
-                self.submit(nothing, Key::of_replays(all[0], span)?, None)?()?;
+            if units.peek().is_none() && outcome.skipped == 0 {
+                if !are_joined {
+                    self.note(record::spans_of_all(&self.conn, &all).map_err(plain)?)?;
+                }
+                record::forget_unlogged(&self.conn).map_err(plain)?;
             }
             if !done.is_empty() {
                 acknowledge().map_err(|mut error| {
@@ -220,112 +232,85 @@ impl Stranded<'_> {
                     error
                 })?;
             }
-            self.forget_replayed(&done)?;
-            outcome.transactions += done.len() as u64;
+            self.forget(&done, Fate::Replayed).map_err(plain)?;
         }
         Ok(outcome)
     }
 
-    /// Those that a replay has written, and left in the list because it was killed or unconfirmed.
-    /// Each comes with the stamp of its replay, unless that is lost.
-    pub(super) fn already_replayed(
+    /// What a unit's replay names, and what the unit has carried.
+    fn names_of(
         &self,
-    ) -> Result<Vec<(HlcTimestamp, Option<HlcTimestamp>)>, ApiError> {
-        let look_up = |keys: Vec<Key>| {
-            self.shared.on_writer(move |writer| {
-                let (db, fleet_state) = (&writer.replica.db, &writer.replica.fleet_state);
-                let find = |key: &Key| {
-                    let reply = key.earlier_reply(None, db, fleet_state)?.and_then(Result::ok);
-                    Ok(key.has_taken_effect(db, fleet_state)?.then(|| reply.map(|it| it.token)))
-                };
-                keys.iter().map(find).collect::<Result<Vec<_>, Error>>()
-            })
-        };
-        let all = self.stamps()?;
-        let Some(&first) = all.first() else { return Ok(Vec::new()) };
-        if self.count_whole().map_err(plain)? < all.len() {
-            let joined = Key::of_replays(first, self.span().map_err(plain)?)?;
-            if let Some(replay) = look_up(vec![joined])?[0] {
-                return Ok(all.into_iter().map(|it| (it, replay)).collect());
+        unit: &[HlcTimestamp],
+        is_joined: bool,
+        given_up: u64,
+    ) -> rusqlite::Result<(Vec<Span>, Vec<Span>)> {
+        let (own, carried) = match is_joined {
+            true => {
+                let all = record::spans_of_all(&self.conn, unit)?;
+                ([vec![record::mark_of(unit)], all].concat(), record::all_carried(&self.conn)?)
             }
+            false => {
+                let carried = record::carried_by(&self.conn, unit[0])?;
+                (
+                    [vec![record::span_of(&self.conn, unit[0], given_up)?], carried.clone()]
+                        .concat(),
+                    carried,
+                )
+            }
+        };
+        Ok((own, carried))
+    }
+
+    /// The listed transactions that any node has replayed.
+    pub(super) fn already_replayed(&self) -> Result<Vec<HlcTimestamp>, Error> {
+        let (all, fleet) = (self.stamps()?, self.shared.committed.lock().fleet_state.clone());
+        if fleet.is_any_replayed(record::mark_of(&all)) {
+            return Ok(all);
         }
         let mut replayed = Vec::new();
-        for group in all.chunks(GROUP.0) {
-            let keys = group.iter().map(|it| Key::of_replay(*it)).collect::<Result<_, _>>()?;
-            replayed.extend(group.iter().zip(look_up(keys)?).filter_map(|it| Some((*it.0, it.1?))));
+        for write in all {
+            replayed.extend(
+                record::is_replayed(&self.conn, write, &fleet).map_err(plain)?.then_some(write),
+            );
         }
         Ok(replayed)
     }
 
-    /// A keyed write that the fleet lacks, of an origin that this file knows nothing of, was in an
-    /// earlier file that has been deleted. No replay of this one brings it back.
-    fn give_up_foreign(&self) -> Result<(), ApiError> {
-        let sql = "SELECT origin FROM effects UNION SELECT origin FROM settled";
-        let mut select = self.conn.prepare(sql).map_err(plain)?;
-        let known = select.query_map([], |row| row.get(0)).and_then(Iterator::collect);
-        let known: HashSet<i64> = known.map_err(plain)?;
-        let lacked = self.shared.on_writer(|writer| {
-            replies::lacked_by(&writer.replica.fleet_state, &writer.replica.db)
-        })?;
-        let foreign = lacked.into_iter().filter(|it| !known.contains(&columns(*it).1));
-        Ok(foreign.map(|it| it.time).max().map_or(Ok(()), |time| give_up(&self.conn, time))?)
+    /// The listed transactions, and a write of each span that those have carried.
+    pub fn stakes(&self) -> Result<Vec<HlcTimestamp>, Error> {
+        let carried = record::all_carried(&self.conn).map_err(plain)?;
+        Ok(self.stamps()?.into_iter().chain(carried.iter().map(Span::end)).collect())
     }
 
-    /// The key of a joined replay leaves out all up to `time`, so each of those gets its own. One that
-    /// was read from a damaged file gets none, since a part of it may be missing.
-    fn note_replayed_until(
-        &self,
-        time: Micros,
-        replay: HlcTimestamp,
-        bases: &Bases,
-    ) -> Result<(), ApiError> {
-        let sql = "SELECT DISTINCT time, origin, basis
-                   FROM effects LEFT JOIN basis_of USING (time, origin) WHERE time <= ?";
-        let mut select = self.conn.prepare(sql).map_err(plain)?;
-        let read = |row: &Row| Ok((stamp_of(row)?, row.get::<_, Option<i64>>(2)?));
-        let listed = select.query_map([time.cast_signed()], read).and_then(Iterator::collect);
-        let mut listed: Vec<_> = listed.map_err(plain)?;
-        listed.retain(|(_, id)| !id.and_then(|id| bases.get(&id)).is_some_and(|it| it.is_unproven));
-        self.note_replayed(&Vec::from_iter(listed.iter().map(|it| (it.0, replay))))
-    }
-
-    /// Uses up the keys of their replays, so that their clients' retries succeed. No node gets such a
-    /// note without the replay.
-    fn note_replayed(&self, replayed: &[Replayed]) -> Result<(), ApiError> {
-        for group in replayed.chunks(GROUP.0) {
-            let note = |&(written, replay): &Replayed| {
-                let nothing = Replay { written, ..Replay::default() };
-                self.submit(nothing, Key::of_replay(written)?, Some(replay))
-            };
-            let answers = group.iter().map(note).collect::<Result<Vec<_>, _>>()?;
-            let notes =
-                answers.into_iter().zip(group).map(|(answer, it)| Ok((answer()?.token, it.1)));
-            self.keep_notes(&notes.collect::<Result<Vec<_>, ApiError>>()?).map_err(plain)?;
+    /// Tells the fleet of the replays that an earlier release made, which include those that members have
+    /// `told` of.
+    pub fn record_released(&self, told: &[released::Replayed]) -> Result<(), ApiError> {
+        let given_up = record::given_up(&self.conn).map_err(plain)?;
+        for some in self.replayed_by_release(told)?.chunks(GROUP.0) {
+            if !self.shared.committed.lock().fleet_state.has_format_6() {
+                let error = "some of these writes have been replayed: first upgrade every member";
+                return Err(ApiError::new(Code::Conflict, error));
+            }
+            let spans = some.iter().map(|it| record::span_of(&self.conn, *it, given_up));
+            self.note(spans.collect::<Result<_, _>>().map_err(plain)?)?;
         }
         Ok(())
+    }
+
+    /// Names writes whose rows need no replay.
+    fn note(&self, spans: Vec<Span>) -> Result<(), ApiError> {
+        self.submit(Replay { spans, ..Replay::default() })?().map(drop)
     }
 
     /// Gives a call that waits for the outcome.
     fn submit(
         &self,
         replay: Replay,
-        key: Key,
-        after: Option<HlcTimestamp>,
     ) -> Result<impl FnOnce() -> Result<Written, ApiError> + use<>, ApiError> {
-        let after = after.into_iter().map(Into::into).collect();
-        let terms = Terms { key: Some(key), after, is_blind: true, ..Terms::default() };
+        let terms = Terms { is_blind: true, ..Terms::default() };
         let answer = self.shared.submit(Work::Replay(replay), terms)?;
         let unknown = |_| ApiError::new(Code::UnknownOutcome, "the writer failed; replay again");
         Ok(move || answer.blocking_recv().map_err(unknown)?)
-    }
-
-    /// The times of the last transaction that was discarded, and of the last that was ever stranded.
-    fn span(&self) -> rusqlite::Result<(Micros, Micros)> {
-        let sql = "SELECT (SELECT coalesce(max(time), 0) FROM settled WHERE is_discarded),
-                          coalesce(max(time), 0)
-                   FROM (SELECT time FROM effects UNION ALL SELECT time FROM settled)";
-        let (after, until): (i64, i64) = self.conn.query_row(sql, [], |row| row.try_into())?;
-        Ok((after.cast_unsigned(), until.cast_unsigned()))
     }
 
     fn count_whole(&self) -> rusqlite::Result<usize> {
@@ -337,7 +322,11 @@ impl Stranded<'_> {
         let log = self.shared.on_writer(|writer| Ok(writer.replica.log.reader().clone()))?;
         let learn = |seen: &mut Seen| _ = seen.by_log(Some(&log), &self.shared.history, fleet);
         let seen = Seen::update(&self.conn, learn).map_err(plain)?;
-        let mut rivals = Rivals::new(catalog, seen, self.replayed_by_tag()?);
+        let sql = "SELECT time, origin FROM settled WHERE NOT is_discarded";
+        let replayed =
+            self.conn.prepare(sql).and_then(|mut it| it.query_map([], stamp_of)?.collect());
+        let replayed: Vec<_> = replayed.map_err(plain)?;
+        let mut rivals = Rivals::new(catalog, seen, &replayed);
         let sql = "SELECT time, origin, effect FROM effects ORDER BY time, origin, rowid";
         let mut select = self.conn.prepare(sql).map_err(plain)?;
         let read = |row: &Row| Ok((stamp_of(row)?, row.get::<_, Vec<u8>>(2)?));

@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::replay::seen::Seen;
 use crate::Error;
-use crate::client::replies;
+use crate::client::replies::released::tag_of_replay;
 use crate::coverage::Coverage;
 
 const OVERWRITES: &str = "the fleet has changed one of its rows since";
@@ -46,7 +46,7 @@ pub struct Rivals {
     settled: Micros,
     /// Replays, which are not the fleet's changes, each with the stamp that it first had.
     replays: HashMap<HlcTimestamp, HlcTimestamp>,
-    /// Those first stamps by the tags of their replays, which is how the log shows another node's.
+    /// The transactions that have left the list as replayed, by the tags that 0.5.0 gave their replays.
     tags: HashMap<u64, HlcTimestamp>,
     /// The transactions that are watched.
     listed: HashSet<HlcTimestamp>,
@@ -70,7 +70,8 @@ struct Changes {
 }
 
 impl Rivals {
-    pub fn new(catalog: Arc<Catalog>, seen: Seen, tags: HashMap<u64, HlcTimestamp>) -> Self {
+    pub fn new(catalog: Arc<Catalog>, seen: Seen, replayed: &[HlcTimestamp]) -> Self {
+        let tags = replayed.iter().map(|it| (tag_of_replay(*it), *it)).collect();
         Self { catalog, seen, tags, ..Self::default() }
     }
 
@@ -103,8 +104,9 @@ impl Rivals {
         for (_, record) in records.map_while(Result::ok).take_while(|(at, _)| *at <= end) {
             let txn = Txn::decode(record.payload).ok().filter(|txn| fleet_state.contains(txn.id()));
             let Some(txn) = txn else { continue };
-            let by_tag = || self.tags.get(&txn.tag()?).copied();
-            if let Some(written) = replies::replayed_by(&record.note).or_else(by_tag) {
+            // The replay of one transaction names it first.
+            let tag = txn.tag().or_else(|| Some(tag_of_replay(txn.replayed().next()?.end())));
+            if let Some(&written) = tag.and_then(|it| self.tags.get(&it)) {
                 self.note_replay(txn.stamp(), written);
             }
             let (stamp, effects) = self.coverage.note(&txn);

@@ -166,6 +166,11 @@ impl Shared {
         self.timeline.lock().time(now)
     }
 
+    pub fn sure_time(&self) -> Micros {
+        let now = (self.options.clock)();
+        self.timeline.lock().sure_time(now)
+    }
+
     /// The time for a new stamp.
     pub fn wall(&self) -> Micros {
         let now = (self.options.clock)();

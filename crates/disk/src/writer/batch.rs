@@ -321,7 +321,7 @@ impl<'a> Batch<'a> {
         }
         if let Some(key) = key
             && let Err(error) =
-                key.check_new(key_memory.as_ref(), self.shared.time_of_day(), fleet_state)
+                key.check_new(key_memory.as_ref(), self.shared.sure_time(), fleet_state)
         {
             return Ok(Done::Refused(error));
         }
@@ -373,8 +373,8 @@ impl<'a> Batch<'a> {
                 local
             }
             Work::Replay(mut replay) => {
-                replayed = std::mem::take(&mut replay.joined);
-                replay.run(db, stamp)?
+                replayed = fleet_state.unreplayed(std::mem::take(&mut replay.spans));
+                replay.run(db, stamp, fleet_state)?
             }
         };
         let mut local = match local {
@@ -398,7 +398,7 @@ impl<'a> Batch<'a> {
         let results = local.results;
         let mut written =
             Written { results, txn: None, token: stamp, changed, bytes: 0, found, repeated: false };
-        if !changed && key.is_none() {
+        if !changed && key.is_none() && replayed.is_empty() {
             let time = fleet_state.origins().get(&self.origin).map_or(0, |origin| origin.time);
             let token = HlcTimestamp { time, origin: self.origin };
             return Ok(Done::Written(Written { token, ..written }, None));
@@ -416,9 +416,12 @@ impl<'a> Batch<'a> {
         }
         local.deps.extend(self.author.seal_for(fleet_state, db.pruned()));
         local.deps.extend(causes.into_iter().flatten());
-        let mut txn = self.author.rows(fleet_state, stamp, &local.deps, local.rows);
+        // Only a fleet state that has the decree of format 6 saves what is replayed.
+        local.deps.extend(replayed.first().map(|_| fleet_state.decree_stamp()));
+        let mut txn =
+            self.author.rows(fleet_state, stamp, &local.deps, local.rows).with_replayed(&replayed);
         if let Some(key) = key {
-            txn = txn.with_replayed(&replayed).with_tag(key.tag());
+            txn = txn.with_tag(key.tag());
         }
         (written.txn, written.bytes) = (Some(txn.id()), txn.encoded_len());
         let note = key.map(|key| key.note(&written)).transpose()?.unwrap_or_default();

@@ -376,12 +376,25 @@ fn a_strict_replay_keeps_its_list_until_the_writes_have_their_copies() {
     let node = fleet.n(2);
     node.write_with("strict=false", "INSERT INTO items VALUES (1, 0)").ok();
     crate::stranded::strand(&fleet, 1);
-    fleet.kill("n1").unwrap();
-    let replay = || node.post("/v1/stranded/replay?force=true", "");
-    for _ in 0..2 {
-        replay().refused(504, "unconfirmed", "committed here");
-        assert_eq!(node.status()["stranded"], 1);
-    }
+    let replay = || node.post("/v1/stranded/replay", "");
+    // Every member must answer first. The replay then waits at this lock, and keeps out a listing.
+    let list =
+        rusqlite::Connection::open(fleet.node("n2").unwrap().dir.join("stranded.db")).unwrap();
+    list.execute_batch("BEGIN IMMEDIATE").unwrap();
+    std::thread::scope(|scope| {
+        let first = scope.spawn(replay);
+        let impatient = ureq::Agent::config_builder().proxy(None);
+        let impatient: ureq::Agent =
+            impatient.timeout_global(Some(std::time::Duration::from_secs(1))).build().into();
+        eventually("the replay waits", || {
+            impatient.get(format!("{}/v1/stranded", node.url)).call().is_err()
+        });
+        fleet.kill("n1").unwrap();
+        drop(list);
+        first.join().unwrap().refused(504, "unconfirmed", "committed here");
+    });
+    assert_ne!(replay().status, 200);
+    assert_eq!((&node.status()["stranded"], node.count()), (&1.into(), 1));
     fleet.start("n1").unwrap();
     eventually("the replay is confirmed", || replay().status == 200);
     assert_eq!((fleet.n(0).count(), fleet.n(1).count()), (1, 1));

@@ -1,11 +1,10 @@
 //! What a replay or a discard of stranded writes must know before it acts.
 
 use std::fs;
-use std::os::unix::fs::symlink;
 
 use serde_json::json;
 
-use crate::harness::{BINARY, TestFleet, await_reports, eventually};
+use crate::harness::{TestFleet, await_reports, eventually};
 use crate::stranded::{
     assert_skipped, strand, with_a_stranded_delete_on_an_absent_member, with_n2_cut_off,
 };
@@ -61,27 +60,25 @@ fn a_replay_is_refused_while_another_machine_with_this_nodes_name_is_down() {
 }
 
 #[test]
-fn a_discard_does_not_claim_what_an_unconfirmed_replay_has_written() {
+fn a_replay_that_stopped_before_it_could_clear_its_list_is_neither_discarded_nor_repeated() {
     for is_whole in [true, false] {
-        let fleet = TestFleet::up_with(3, 1, &["--strict"]);
-        fleet.partition("n2").unwrap();
-        let node = fleet.n(2);
-        node.write_with("strict=false", "INSERT INTO items VALUES (1, 0)").ok();
+        let fleet = with_n2_cut_off();
+        let (node, path) = (fleet.n(2), fleet.node("n2").unwrap().dir.join("stranded.db"));
+        node.write("INSERT INTO items VALUES (11, 0)").ok();
         strand(&fleet, 1);
         if !is_whole {
-            let path = fleet.node("n2").unwrap().dir.join("stranded.db");
-            rusqlite::Connection::open(path).unwrap().execute_batch("DELETE FROM whole").unwrap();
+            rusqlite::Connection::open(&path).unwrap().execute_batch("DELETE FROM whole").unwrap();
         }
-        fleet.converge();
-        fleet.partition("n1").unwrap();
-        let replay = node.post("/v1/stranded/replay?force=true", "");
-        replay.refused(504, "unconfirmed", "committed here");
-        fleet.heal().unwrap();
-        fleet.converge();
-        eventually("n1 is back", || node.members().iter().all(|it| it["alive"] == true));
+        let list = fs::read(&path).unwrap();
+        assert_eq!(node.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 1);
+        fs::write(&path, &list).unwrap();
         node.post("/v1/stranded/discard", "").refused(409, "conflict", "taken effect");
         assert_eq!(node.post("/v1/stranded/discard", "").ok()["transactions"], 0);
-        assert_eq!(fleet.n(0).count(), 1);
+        assert_eq!(node.count(), 11);
+        node.write("DELETE FROM items WHERE id = 11").ok();
+        fs::write(&path, &list).unwrap();
+        assert_eq!(node.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 0);
+        assert_eq!((node.count(), &node.status()["stranded"]), (10, &json!(0)));
     }
 }
 
@@ -104,7 +101,7 @@ fn a_replay_is_refused_while_a_member_that_may_have_later_edits_is_away() {
 }
 
 #[test]
-fn a_node_that_is_cut_off_replays_nothing_without_force() {
+fn a_node_that_is_cut_off_replays_nothing() {
     let fleet = with_n2_cut_off();
     let (peer, node) = (fleet.n(0), fleet.n(2));
     node.write("UPDATE items SET value = 'old' WHERE id = 1").ok();
@@ -228,15 +225,17 @@ fn a_write_that_two_nodes_list_is_replayed_once() {
 }
 
 #[test]
-#[should_panic(expected = "both nodes replayed it")]
-fn known_issue_that_force_replays_a_write_again_that_a_node_out_of_reach_has_replayed() {
+fn force_replays_nothing_while_a_member_that_lists_the_write_too_is_out_of_reach() {
     let fleet = with_a_write_that_two_nodes_list();
     let (node, author) = (fleet.n(2), fleet.n(3));
     fleet.partition("n3").unwrap();
-    assert_eq!(node.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 1);
-    node.write("UPDATE items SET value = 'edited'").ok();
-    author.post("/v1/stranded/replay?force=true", "");
+    for node in [&node, &author] {
+        assert_ne!(node.post("/v1/stranded/replay?force=true", "").status, 200, "it went ahead");
+    }
     fleet.heal().unwrap();
+    eventually("it replays", || node.post("/v1/stranded/replay?force=true", "").status == 200);
+    node.write("UPDATE items SET value = 'edited'").ok();
+    assert_eq!(author.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 0);
     fleet.converge();
     let value = node.rows("SELECT value FROM items");
     assert_ne!(value, json!([["stranded"]]), "both nodes replayed it");
@@ -274,29 +273,6 @@ fn a_discard_does_not_claim_a_write_that_another_node_has_replayed() {
     assert_eq!(other.count(), 0, "the delete is in effect");
     let is_claimed = reply.status == 200 && reply.ok()["transactions"] == 1;
     assert!(!is_claimed, "a write that is in effect was reported as discarded");
-}
-
-#[test]
-#[ignore = "needs the third release's program"]
-fn a_replay_beside_the_third_release_names_the_members_to_upgrade() {
-    let third = std::env::var("MESHROW_THIRD").expect("MESHROW_THIRD is not set");
-    let dir = tempfile::tempdir().unwrap();
-    let program = dir.path().join("meshrow");
-    symlink(fs::canonicalize(third).unwrap(), &program).unwrap();
-    let fleet = TestFleet::of_program(program.to_str().unwrap(), 3, 1, &[]);
-    let node = fleet.n(2);
-    fleet.stop("n2").unwrap();
-    fs::remove_file(&program).and_then(|()| symlink(BINARY, &program)).unwrap();
-    fleet.start("n2").unwrap();
-    node.await_health();
-    fleet.partition("n2").unwrap();
-    node.write("INSERT INTO items VALUES (1, 0)").ok();
-    eventually("n2 is retired", || fleet.n(0).post("/v1/members/n2/retire", "").status == 200);
-    fleet.heal().unwrap();
-    eventually("its write is stranded", || node.status()["stranded"] == 1);
-    node.await_health();
-    node.post("/v1/stranded/replay", "").refused(409, "conflict", "First upgrade n0");
-    assert_eq!(node.status()["stranded"], 1);
 }
 
 #[test]

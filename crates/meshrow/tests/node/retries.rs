@@ -259,6 +259,27 @@ fn a_key_from_a_fast_clock_runs_only_once_its_time_has_come_so_no_new_disk_runs_
 }
 
 #[test]
+fn a_cut_off_node_whose_clock_leaps_ahead_with_its_clients_runs_no_key_from_the_future() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(2);
+    // Once its peers have overruled its clock, they have surely judged it.
+    fleet.skew("n2", -60_000).unwrap();
+    eventually("it goes by its peers' time", || {
+        node.status()["warnings"].to_string().contains("clock")
+    });
+    eventually("it takes a key", || node.write_keyed(&new_key(), "", RAISE).status == 200);
+    fleet.partition("n2").and_then(|_| fleet.skew("n2", 600_000)).unwrap();
+    let later = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64 + 500_000_000;
+    eventually("it follows its clock", || {
+        let token = node.write(ADD).token();
+        token[..30].parse::<meshrow_core::ids::HlcTimestamp>().unwrap().time > later
+    });
+    let reply = node.write_keyed(&key_ahead_by(500_000), "", ADD);
+    reply.refused(409, "conflict", "ahead of this node");
+    node.write_keyed(&new_key(), "", ADD).ok();
+}
+
+#[test]
 fn a_new_disk_whose_clock_is_slow_runs_no_key_again() {
     let fleet = TestFleet::up(3, 1);
     let (node, key) = (fleet.n(2), new_key());

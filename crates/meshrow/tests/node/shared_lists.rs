@@ -1,8 +1,10 @@
 //! Stranded writes that another node lists too, or that another member made.
 
+mod random;
+mod released;
+
 use std::fs;
 use std::process::Command;
-use std::time::Duration;
 
 use serde_json::json;
 
@@ -42,14 +44,43 @@ fn with_an_insert_of_n3_that_only_n2_has() -> TestFleet {
     fleet
 }
 
+/// n2 forces out the members that it is cut off from, and replays. The fleet will never have that.
+fn replay_on_a_fork(fleet: &TestFleet, gone: &str) {
+    let node = fleet.n(2);
+    let force = format!("/v1/members/n0/retire?force=true&gone={gone}");
+    eventually("n2 has used force", || node.post(&force, "").status == 200);
+    gone.split(',')
+        .for_each(|name| _ = node.post(&format!("/v1/members/{name}/retire?force=true"), ""));
+    node.post("/v1/stranded/replay?force=true", "").ok();
+    assert_eq!(node.count(), 2);
+}
+
+/// The fleet wins the fork, and these nodes return with this many writes.
+fn mend_fork(fleet: &TestFleet, losers: &[(usize, u64)]) {
+    for (index, _) in losers {
+        let retire = format!("/v1/members/n{index}/retire?force=true");
+        eventually("it is retired", || fleet.n(0).post(&retire, "").status == 200);
+    }
+    fleet.heal().unwrap();
+    for &(index, transactions) in losers {
+        eventually("it has given way", || {
+            let reply = fleet.n(index).get("/v1/members");
+            reply.status == 200 && reply.body.contains("\"n0\"")
+        });
+        await_stranded(fleet, index, transactions);
+    }
+    fleet.converge();
+}
+
 #[test]
 fn a_replay_that_never_reached_the_fleet_takes_nothing_off_another_list() {
     let fleet = with_an_insert_of_n3_that_only_n2_has();
     let (mate, author, dir) = (fleet.n(2), fleet.n(3), fleet.node("n2").unwrap().dir);
     strand(&fleet, [1, 1]);
     fleet.partition("n2").unwrap();
-    assert_eq!(mate.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 1);
+    replay_on_a_fork(&fleet, "n1,n3,n4");
     fleet.kill("n2").unwrap();
+    retire(&fleet, &["n2"]);
     for name in ["data.db", "data.db-wal", "data.db-shm"] {
         _ = fs::remove_file(dir.join(name));
     }
@@ -68,11 +99,38 @@ fn a_replay_that_was_stranded_too_does_not_confirm_a_discarded_write() {
     let author = fleet.n(3);
     strand(&fleet, [1, 1]);
     fleet.partition("n2,n3").unwrap();
-    fleet.n(2).post("/v1/stranded/replay?force=true", "").ok();
+    replay_on_a_fork(&fleet, "n1,n4");
     eventually("the author has the replay", || author.count() == 2);
-    strand(&fleet, [1, 2]);
+    mend_fork(&fleet, &[(2, 1), (3, 2)]);
     assert_eq!(author.post("/v1/stranded/discard", "").ok()["transactions"], 2);
     author.write_keyed("key", "", INSERT).refused(409, "conflict", "not part of the fleet's");
+}
+
+#[test]
+fn a_write_and_its_stranded_replay_take_effect_once_whichever_is_replayed_first() {
+    for (first, second, is_whole) in [(2, 3, true), (3, 2, true), (3, 2, false)] {
+        let fleet = with_an_insert_of_n3_that_only_n2_has();
+        strand(&fleet, [1, 1]);
+        fleet.partition("n2").unwrap();
+        replay_on_a_fork(&fleet, "n1,n3,n4");
+        mend_fork(&fleet, &[(2, 1)]);
+        if !is_whole {
+            // As if the log had lost the replay.
+            let list =
+                rusqlite::Connection::open(fleet.node("n2").unwrap().dir.join("stranded.db"));
+            list.unwrap()
+                .execute_batch(
+                    "DELETE FROM whole; UPDATE OR REPLACE carried SET time = 0, origin = 0",
+                )
+                .unwrap();
+        }
+        let replay = |index| fleet.n(index).post("/v1/stranded/replay?force=true", "").ok();
+        assert_eq!(replay(first)["transactions"], 1);
+        fleet.n(first).write("DELETE FROM items").ok();
+        assert_eq!(replay(second)["transactions"], 0, "it was replayed twice");
+        fleet.n(3).write_keyed("key", "", INSERT).ok();
+        assert_eq!(fleet.n(second).count(), 0);
+    }
 }
 
 #[test]
@@ -152,11 +210,9 @@ fn a_discard_does_not_claim_a_write_whose_joined_replay_only_the_log_shows() {
 }
 
 #[test]
-#[should_panic(expected = "a write that is in effect was reported as discarded")]
-fn known_issue_that_a_discard_claims_a_write_whose_replay_no_list_or_log_shows() {
+fn a_discard_does_not_claim_a_write_whose_replay_no_list_or_log_shows() {
     discard_once_the_replayer_has_lost_its_list(|fleet| {
-        fleet.stop("n3").unwrap();
-        replay_joined_on_n2(fleet, 1);
+        replay_while_n3_forgets(fleet, 1);
         return_n3_by_a_snapshot(fleet);
         fleet.n(3).write("DELETE FROM items WHERE id = 0").ok();
     });
@@ -174,7 +230,7 @@ fn discard_once_the_replayer_has_lost_its_list(replay: fn(&TestFleet)) {
 }
 
 #[test]
-fn a_forced_replay_hears_a_slow_member_out_on_a_long_list_though_another_is_down() {
+fn a_snapshot_shows_that_another_node_has_replayed_a_long_list() {
     const WRITES: u64 = 10_100;
     let fleet = TestFleet::up(5, 1);
     let (mate, author) = (fleet.n(2), fleet.n(3));
@@ -189,17 +245,10 @@ fn a_forced_replay_hears_a_slow_member_out_on_a_long_list_though_another_is_down
     });
     mate.rows_after(&author.write("INSERT INTO items VALUES (-1, 0)").token(), "SELECT 1");
     strand(&fleet, [WRITES; 2]);
-    fleet.stop("n3").unwrap();
-    replay_joined_on_n2(&fleet, WRITES);
+    replay_while_n3_forgets(&fleet, WRITES);
     mate.write("UPDATE items SET value = 'edited'").ok();
     return_n3_by_a_snapshot(&fleet);
-    fleet.kill("n4").and_then(|_| fleet.pause("n2")).unwrap();
-    std::thread::scope(|scope| {
-        let replay = scope.spawn(|| author.post("/v1/stranded/replay?force=true", "").ok());
-        std::thread::sleep(Duration::from_millis(1200));
-        fleet.resume("n2").unwrap();
-        assert_eq!(replay.join().unwrap()["transactions"], 0);
-    });
+    assert_eq!(author.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 0);
     assert_eq!(author.rows("SELECT count(*) FROM items WHERE value = 'edited'"), json!([[WRITES]]));
 }
 
@@ -209,6 +258,15 @@ fn replay_joined_on_n2(fleet: &TestFleet, transactions: u64) {
     rusqlite::Connection::open(list).unwrap().execute_batch("DELETE FROM whole").unwrap();
     let outcome = fleet.n(2).post("/v1/stranded/replay?force=true", "").ok();
     assert_eq!(outcome["transactions"], transactions);
+}
+
+/// n3 must answer meanwhile. It is then stopped, on an image from before.
+fn replay_while_n3_forgets(fleet: &TestFleet, transactions: u64) {
+    let (home, image) = (fleet.node("n3").unwrap().dir, fleet.dir().join("image"));
+    crate::joining::take_image(fleet, "n3", &image);
+    replay_joined_on_n2(fleet, transactions);
+    fleet.kill("n3").unwrap();
+    fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
 }
 
 /// Its log then lacks what was written while it was stopped.
@@ -266,15 +324,16 @@ fn a_discard_of_over_256_spans_leaves_out_the_replayed_writes_between_them() {
 fn a_retry_succeeds_once_a_stranded_replay_of_its_write_is_replayed() {
     let fleet = with_an_insert_of_n3_that_only_n2_has();
     let author = fleet.n(3);
-    let replay_and_follow = || {
-        fleet.n(2).post("/v1/stranded/replay?force=true", "").ok();
+    let follow = || {
         eventually("the author has the replay", || author.count() == 2);
-        author.post("/v1/stranded/replay?force=true", "").ok();
+        assert_eq!(author.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 0);
     };
     strand(&fleet, [1, 1]);
     fleet.partition("n2,n3").unwrap();
-    replay_and_follow();
-    strand(&fleet, [1, 1]);
-    replay_and_follow();
+    replay_on_a_fork(&fleet, "n1,n4");
+    follow();
+    mend_fork(&fleet, &[(2, 1), (3, 1)]);
+    fleet.n(2).post("/v1/stranded/replay?force=true", "").ok();
+    follow();
     author.write_keyed("key", "", INSERT).ok();
 }

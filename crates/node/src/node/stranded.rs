@@ -48,10 +48,8 @@ impl Node {
         renames: Vec<String>,
     ) -> Result<StrandedOutcome, ApiError> {
         self.admit(Gate::admits_writes)?;
-        if !force {
-            self.catch_up_with_voters().await?;
-        }
-        let claim = self.take_turn(Purpose::Replay, force).await?;
+        self.catch_up_with_voters().await?;
+        let claim = self.take_turn(Purpose::Replay).await?;
         let (node, runtime) = (self.clone(), Handle::current());
         unblock(move || {
             let (_claim, options) = (claim, WriteOptions::default());
@@ -84,17 +82,21 @@ impl Node {
         Err(ApiError::new(Code::NoMajority, error))
     }
 
-    /// Gets what every member has written, since a replay would beat an edit that comes late. It then
-    /// waits until no member is settling the same writes, and forgets those that one has replayed.
-    /// With `force`, it goes on without those that do not answer.
-    async fn take_turn(&self, purpose: Purpose, force: bool) -> Result<Claim, ApiError> {
+    /// Waits until this node has all that every member holds, and none of them is settling the same writes.
+    async fn take_turn(&self, purpose: Purpose) -> Result<Claim, ApiError> {
         let disk = self.0.disk.clone();
-        let stamps = unblock(move || disk.stranded_stamps()).await?;
-        // Until format 4 a discard holds only on its own node.
-        let is_local =
-            purpose == Purpose::Discard && !self.0.disk.with_fleet_state(FleetState::has_format_4);
-        if stamps.is_empty() || is_local {
+        let stamps = unblock(move || disk.stranded_stakes()).await?;
+        if stamps.is_empty() {
             return Ok(Claim::default());
+        }
+        let has_format = if purpose == Purpose::Replay {
+            FleetState::has_format_6
+        } else {
+            FleetState::has_format_5
+        };
+        if !self.0.disk.with_fleet_state(has_format) {
+            let error = format!("nothing was {}: first upgrade every member", purpose.done());
+            return Err(ApiError::new(Code::Conflict, error));
         }
         // What this node had before a rebuild is in its list, and no seal comes until that is retired.
         let me = self.0.engine.inspect(|it| it.member).await.ok_or_else(|| self.not_ready())?;
@@ -102,26 +104,16 @@ impl Node {
         let disk = self.0.disk.clone();
         let set_aside = unblock(move || Ok(disk.set_aside_members())).await?;
         let earlier = self.0.disk.with_fleet_state(|it| earlier_selves(it, me, key, &set_aside));
-        if earlier.is_empty() && purpose == Purpose::Replay && !force {
+        if earlier.is_empty() && purpose == Purpose::Replay {
             self.await_left_out(purpose).await?;
         }
         let (began, selves) = (Instant::now(), [&earlier[..], &[me]].concat());
         loop {
-            let mut hearing = Hearing::default();
-            if !force {
-                hearing.unasked = self.catch_up_with_members(&earlier).await?;
-            }
             let claim = self.claim(&stamps);
-            if hearing.unasked.is_empty() {
-                self.hear_members(&stamps, &selves, force, &mut hearing).await?;
-            }
-            if force {
-                hearing.unasked.clear();
-            }
-            let Hearing { busy, unasked, replayed } = hearing;
+            let Hearing { busy, unasked, replayed } = self.hear_members(&stamps, &selves).await?;
             if busy.is_empty() && unasked.is_empty() {
                 let disk = self.0.disk.clone();
-                return unblock(move || disk.follow_replays(&replayed).map(|()| claim)).await;
+                return unblock(move || disk.record_released(&replayed).map(|()| claim)).await;
             }
             drop(claim);
             if began.elapsed() >= PATIENCE && unasked.is_empty() {
@@ -133,8 +125,7 @@ impl Node {
                 );
                 return Err(ApiError::new(Code::Conflict, error));
             } else if began.elapsed() >= PATIENCE {
-                let outdated = self.0.engine.inspect(outdated_members).await;
-                return Err(unanswered(purpose, &unasked, &outdated.unwrap_or_default()));
+                return Err(unanswered(purpose, &unasked));
             }
             // Two that have heard of each other must not come back together.
             tokio::time::sleep(LOOK_EVERY * fastrand::u32(2..20)).await;
@@ -145,13 +136,13 @@ impl Node {
     pub async fn discard_stranded(&self) -> Result<StrandedOutcome, ApiError> {
         self.admit(Gate::admits_writes)?;
         let stamps = self.await_left_out(Purpose::Discard).await?;
-        let claim = self.take_turn(Purpose::Discard, false).await?;
+        let claim = self.take_turn(Purpose::Discard).await?;
         let transactions = stamps.len() as u64;
         let (node, runtime) = (self.clone(), Handle::current());
         unblock(move || {
             let _claim = claim;
             node.0.disk.discard_stranded(&stamps, |spans| {
-                if transactions > 0 && node.0.disk.with_fleet_state(FleetState::has_format_4) {
+                if transactions > 0 {
                     let decree = Decree::Discard(spans);
                     node.decided(runtime.block_on(node.0.engine.propose(decree, DECREE_TIME)))?;
                 }
@@ -218,37 +209,12 @@ pub(super) fn absent_members(running: &Running) -> Vec<String> {
     absent.map(|(id, member)| format!("{} ({id})", member.member_info.name)).collect()
 }
 
-/// The names of the members that run a release which cannot say what it has written.
-fn outdated_members(running: &Running) -> Vec<String> {
-    let (up, fleet_state) = (running.engine.running_members(), running.engine.fleet_state());
-    let outdated = fleet_state
-        .unretired()
-        .filter(|(id, it)| up.contains(id) && fleet_state.may_lack_format_4(it));
-    outdated.map(|(_, member)| member.member_info.name.clone()).collect()
-}
-
-fn unanswered(purpose: Purpose, unasked: &[Unasked], outdated: &[String]) -> ApiError {
-    let (old, silent): (Vec<_>, Vec<_>) =
-        unasked.iter().partition(|it| outdated.contains(&it.node));
-    let mut causes = Vec::new();
-    if !old.is_empty() {
-        let names = some_of(old.iter().map(|it| it.node.clone()));
-        causes.push(format!(
-            "run a release before 0.4.0, which cannot be asked for them. First upgrade {names}"
-        ));
-    }
-    if !silent.is_empty() {
-        let names = some_of(silent.iter().map(|it| format!("{} ({})", it.node, it.reason)));
-        causes.push(format!("do not answer. First start or retire {names}"));
-    }
-    let risk = match purpose {
-        Purpose::Replay => "it could overwrite the edits of",
-        Purpose::Discard => "these writes may have been replayed by",
-    };
+fn unanswered(purpose: Purpose, unasked: &[Unasked]) -> ApiError {
     let error = format!(
-        "nothing was {}, because {risk} members that {}",
+        "nothing was {}, because members that do not answer may have replayed these writes, or \
+         changed their rows. First start or retire {}",
         purpose.done(),
-        causes.join(". Others ")
+        some_of(unasked.iter().map(|it| format!("{} ({})", it.node, it.reason)))
     );
     ApiError::new(Code::Conflict, error)
 }

@@ -153,7 +153,7 @@ pub(super) fn refusal(key: &str, why: Unjudged) -> ApiError {
         Unjudged::Ahead(by) => {
             let error = format!(
                 "the write with the Idempotency-Key {key:?} was not run now: the time in that key is \
-                 {:.3} s ahead of this node's. Correct the client's clock",
+                 {:.3} s ahead of this node's. Correct the client's clock, or let this node hear its peers'",
                 seconds(by)
             );
             return ApiError::new(Code::Conflict, error);

@@ -7,6 +7,7 @@
 
 pub mod listed;
 pub mod memory;
+pub mod released;
 
 use std::io;
 
@@ -34,7 +35,6 @@ const SMALL_BYTES: usize = 512;
 const LARGE_BYTES_KEPT: i64 = 32 << 20;
 pub const MAX_KEY_BYTES: usize = 255;
 const REPLAY_PREFIX: &str = "meshrow-stranded-";
-const REPLAYS_PREFIX: &str = "meshrow-stranded-until-";
 const REGAINED_PREFIX: &str = "meshrow-regained-";
 
 const TABLES: &str = "
@@ -131,21 +131,6 @@ impl Key {
             .to_le_bytes()
     }
 
-    /// The key under which a stranded transaction is written again.
-    pub fn of_replay(stranded: HlcTimestamp) -> Result<Self, ApiError> {
-        Self::new(format!("{REPLAY_PREFIX}{stranded}"), &Vec::new().into())
-    }
-
-    /// The key which says that every stranded write after the one time, and up to the other, has been
-    /// written again. That includes those that were never listed, since later ones overwrote them.
-    /// `first` tells this replay from any other.
-    pub fn of_replays(
-        first: HlcTimestamp,
-        (after, until): (Micros, Micros),
-    ) -> Result<Self, ApiError> {
-        Self::new(format!("{REPLAYS_PREFIX}{until:016x}-{first}-{after:016x}"), &Vec::new().into())
-    }
-
     /// What its transaction carries.
     pub fn tag(&self) -> u64 {
         xxh3_64(self.text.as_bytes())
@@ -175,10 +160,7 @@ impl Key {
         now: Micros,
         fleet_state: &FleetState,
     ) -> Result<(), ApiError> {
-        // A replay is also checked against the rows, and no other node could take it.
-        let Some(memory) = memory.filter(|_| !self.text.starts_with(REPLAY_PREFIX)) else {
-            return Ok(());
-        };
+        let Some(memory) = memory else { return Ok(()) };
         let made = memory::time_of_key(&self.text);
         memory.judge(made, now, fleet_state).map_err(|why| memory::refusal(&self.text, why))
     }
@@ -188,20 +170,6 @@ impl Key {
         let sql = "SELECT 1 FROM _meshrow_replies WHERE key = ?1
                    UNION ALL SELECT 1 FROM _meshrow_namesakes WHERE key = ?1";
         Ok(db.connection().prepare_cached(sql)?.exists([Self::of_regained(self.tag()).text])?)
-    }
-
-    /// The keys under which this key's write, which had this stamp, may have been written again.
-    fn of_its_replay(&self, db: &Database, stamp: HlcTimestamp) -> Result<Vec<Self>, Error> {
-        let mut keys = Vec::from_iter(Self::of_replay(stamp));
-        if !self.text.starts_with(REPLAY_PREFIX) {
-            let sql = "SELECT key FROM _meshrow_replies
-                       WHERE key > ?1 || ?2 AND key < ?1 || 'g' AND substr(key, -16) < ?2";
-            let (mut find, time) = (db.connection().prepare(sql)?, format!("{:016x}", stamp.time));
-            for text in find.query_map([REPLAYS_PREFIX, &time], |row| row.get(0))? {
-                keys.extend(Self::new(text?, &Vec::new().into()));
-            }
-        }
-        Ok(keys)
     }
 
     /// Says `false` only if there is no [earlier reply](Self::earlier_reply), which is quicker to tell.
@@ -263,15 +231,15 @@ impl Key {
         }
         let found = if is_wider { Some(fleet_state.position()) } else { found };
         let found = found.map(crate::Found::new);
-        let written = Written { results, txn, token, changed, bytes: 0, found, repeated: true };
-        if !is_kept {
-            for key in self.of_its_replay(db, token)? {
-                if let Some(Ok(replayed)) = key.earlier_reply(None, db, fleet_state)? {
-                    let passed = (!self.after.is_empty()).then(|| fleet_state.position());
-                    let found = passed.map(crate::Found::new).or(replayed.found);
-                    return Ok(Some(Ok(Written { results: written.results, found, ..replayed })));
-                }
-            }
+        let mut written = Written { results, txn, token, changed, bytes: 0, found, repeated: true };
+        if !is_kept
+            && (fleet_state.is_replayed(token)
+                || released::is_replayed(token, true, db, fleet_state)?)
+        {
+            // The node's position covers the replay.
+            let found = Some(crate::Found::new(fleet_state.position()));
+            written = Written { txn: None, changed: false, found, ..written };
+        } else if !is_kept {
             let error = format!(
                 "the write with the Idempotency-Key {:?} is not part of the fleet's history, \
                  because this node started again as a new member: see `meshrow stranded list`, \
@@ -300,14 +268,6 @@ impl Key {
         let bytes = find.query_row([&self.text], |row| row.get::<_, u32>(0)).optional()?;
         let bytes = (bytes.unwrap_or(0) as usize).min(budget::memory() / 32);
         Ok(budget::reserve_to_encode(bytes).is_ok())
-    }
-
-    /// Whether a write with this key is part of the fleet's history, even if its reply is lost.
-    pub fn has_taken_effect(&self, db: &Database, fleet_state: &FleetState) -> Result<bool, Error> {
-        let lost = "SELECT 1 FROM _meshrow_replies WHERE key = ? AND length(note) = 0";
-        let is_lost =
-            db.connection().prepare_cached(lost)?.exists([&self.text])? || self.is_regained(db)?;
-        Ok(is_lost || matches!(self.earlier_reply(None, db, fleet_state)?, Some(Ok(_))))
     }
 
     /// Refuses statements that are not those which the key was `saved` with, by any release.
@@ -357,25 +317,6 @@ fn check_length(key: &str) -> Result<(), ApiError> {
     }
     let error = format!("an Idempotency-Key must have 1 to {MAX_KEY_BYTES} bytes");
     Err(ApiError::new(Code::BadRequest, error))
-}
-
-/// If a log record with this note is a stranded transaction that was written again: the stamp that
-/// it first had, or the default one if it stands for several.
-pub fn replayed_by(note: &[u8]) -> Option<HlcTimestamp> {
-    let (key, _) = postcard::take_from_bytes::<Key>(note).ok()?;
-    Some(key.text.strip_prefix(REPLAY_PREFIX)?.parse().unwrap_or_default())
-}
-
-/// The stamps of the keyed writes that `fleet_state` lacks.
-pub fn lacked_by(fleet_state: &FleetState, db: &Database) -> Result<Vec<HlcTimestamp>, Error> {
-    let mut select = db.connection().prepare("SELECT note FROM _meshrow_replies")?;
-    let mut lacked = Vec::new();
-    for note in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
-        // A key whose reply was lost has no stamp.
-        let stamp = decode(&note?).ok().map(|(note, _)| note.token);
-        lacked.extend(stamp.filter(|it| !fleet_state.has_record_of(*it)));
-    }
-    Ok(lacked)
 }
 
 pub fn create_table(db: &mut Database) -> Result<(), Error> {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use meshrow_api::{ApiError, Code, History, HistoryEntry, HistoryGap, Purged, Unasked};
+use meshrow_api::{ApiError, Code, History, HistoryEntry, HistoryGap, Purged};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 use meshrow_history::{Ages, Filter, Listed, Span, Spans};
@@ -150,17 +150,6 @@ impl Node {
             }
         }
         Ok(purged)
-    }
-
-    /// Gets every write that the members have acknowledged, and gives those that did not answer.
-    pub(super) async fn catch_up_with_members(
-        &self,
-        except: &[MemberId],
-    ) -> Result<Vec<Unasked>, ApiError> {
-        let now = HlcTimestamp { time: self.now(), ..HlcTimestamp::default() };
-        let mut holders = self.holders();
-        holders.retain(|it| !except.contains(&it.id));
-        Ok(self.catch_up_with(&holders, now, None).await?.history.unasked)
     }
 
     async fn survey(

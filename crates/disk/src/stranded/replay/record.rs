@@ -1,0 +1,118 @@
+//! What a replay says that it stands for, so that no node replays or discards those writes again.
+//!
+//! The fleet state [keeps](FleetState::is_replayed) the spans that each replay names. A replay that is
+//! stranded in its turn *carries* its spans, and whatever replays it names them again.
+
+use std::collections::BTreeMap;
+
+use meshrow_core::control::Span;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
+use rusqlite::{Connection, Params, Row};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::stranded::{columns, stamp_of};
+
+/// The most writes that one replay names singly, since the fleet keeps each span for good.
+const MAX_SINGLE_SPANS: usize = 8192;
+/// What was read from a damaged file does not stand for another node's sound copy.
+const IS_SOUND: &str = "
+    SELECT EXISTS (SELECT 1 FROM whole WHERE time = ?1 AND origin = ?2) OR NOT EXISTS (
+        SELECT 1 FROM basis_of JOIN basis_texts ON checksum = basis
+        WHERE time = ?1 AND origin = ?2 AND json_valid(text) AND text ->> 'is_unproven')";
+
+fn spans(conn: &Connection, sql: &str, params: impl Params) -> rusqlite::Result<Vec<Span>> {
+    let read = |row: &Row| {
+        let word = |at| row.get(at).map(i64::cast_unsigned);
+        Ok(Span { origin: OriginId(word(0)?), first: word(1)?, last: word(2)? })
+    };
+    conn.prepare_cached(sql)?.query_map(params, read)?.collect()
+}
+
+/// Notes what a stranded replay stood for. The default stamp is for replays that the log had lost.
+pub fn carry(conn: &Connection, replay: HlcTimestamp, spans: &[Span]) -> rusqlite::Result<()> {
+    let (time, origin) = columns(replay);
+    let mut insert = conn.prepare_cached("REPLACE INTO carried VALUES (?, ?, ?, ?, ?)")?;
+    spans.iter().try_for_each(|span| {
+        let [of, first, last] = [span.origin.0, span.first, span.last].map(u64::cast_signed);
+        insert.execute([time, origin, of, first, last]).map(drop)
+    })
+}
+
+pub fn carried_by(conn: &Connection, replay: HlcTimestamp) -> rusqlite::Result<Vec<Span>> {
+    spans(
+        conn,
+        "SELECT of, first, last FROM carried WHERE time = ? AND origin = ?",
+        columns(replay),
+    )
+}
+
+/// Leaves out the replays that have been settled.
+pub fn all_carried(conn: &Connection) -> rusqlite::Result<Vec<Span>> {
+    let sql = "SELECT of, first, last FROM carried
+               WHERE time = 0 OR (time, origin) NOT IN (SELECT time, origin FROM settled)";
+    spans(conn, sql, [])
+}
+
+/// Call it once the whole list has been replayed, or any of it discarded.
+pub fn forget_unlogged(conn: &Connection) -> rusqlite::Result<()> {
+    conn.execute_batch("DELETE FROM carried WHERE time = 0")
+}
+
+/// Whether the fleet has a replay of this write, or of all that it replayed.
+pub fn is_replayed(
+    conn: &Connection,
+    write: HlcTimestamp,
+    fleet: &FleetState,
+) -> rusqlite::Result<bool> {
+    Ok(fleet.is_replayed(write) || are_replayed(&carried_by(conn, write)?, fleet))
+}
+
+pub fn are_replayed(carried: &[Span], fleet: &FleetState) -> bool {
+    !carried.is_empty() && carried.iter().all(|it| fleet.is_replayed(it.end()))
+}
+
+/// Writes up to this time that are not listed may have been lost or discarded.
+pub fn given_up(conn: &Connection) -> rusqlite::Result<Micros> {
+    let sql = "SELECT coalesce(max(time), 0) FROM settled WHERE is_discarded";
+    conn.query_row(sql, [], |row| row.get(0).map(i64::cast_unsigned))
+}
+
+/// Names one write. It reaches back to the one before, if that is known, so that the fleet can join them.
+pub fn span_of(conn: &Connection, write: HlcTimestamp, given_up: Micros) -> rusqlite::Result<Span> {
+    let sql = "SELECT max(
+        coalesce((SELECT time FROM effects WHERE time < ?1 AND origin = ?2 ORDER BY time DESC), 0),
+        coalesce((SELECT time FROM settled WHERE time < ?1 AND origin = ?2 ORDER BY time DESC), 0))";
+    let before: i64 = conn.prepare_cached(sql)?.query_row(columns(write), |row| row.get(0))?;
+    let before = Some(before.cast_unsigned()).filter(|it| *it > given_up);
+    Ok(Span { first: before.map_or(write.time, |it| it + 1), ..Span::of(write) })
+}
+
+/// Names a list that is whole only together, as it is. No origin has that id.
+pub fn mark_of(list: &[HlcTimestamp]) -> Span {
+    let words = list.iter().flat_map(|it| [it.origin.0, it.time]).flat_map(u64::to_le_bytes);
+    Span { origin: OriginId(xxh3_64(&Vec::from_iter(words))), first: 1, last: 1 }
+}
+
+/// What has been replayed once all of this `list` has. That includes writes which were never listed,
+/// since they changed no row or later ones overwrote them.
+pub fn spans_of_all(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Result<Vec<Span>> {
+    let first = given_up(conn)? + 1;
+    let sql = "SELECT max(time), origin FROM (
+        SELECT time, origin FROM effects UNION ALL SELECT time, origin FROM settled
+        UNION ALL SELECT time, origin FROM held) GROUP BY origin";
+    let mut ends = BTreeMap::new();
+    for end in conn.prepare(sql)?.query_map([], stamp_of)? {
+        let end = end?;
+        ends.extend((end.time >= first).then_some((end.origin, Span { first, ..Span::of(end) })));
+    }
+    let (mut is_sound, mut singles) = (conn.prepare(IS_SOUND)?, Vec::new());
+    for &write in list {
+        if !is_sound.query_row(columns(write), |row| row.get(0))? {
+            ends.remove(&write.origin);
+        } else if write.time < first && singles.len() < MAX_SINGLE_SPANS {
+            singles.push(Span::of(write));
+        }
+    }
+    Ok([ends.into_values().collect(), singles, all_carried(conn)?].concat())
+}

@@ -1,0 +1,83 @@
+//! Counts a stranded write's effects while the two nodes that list it race, crash and go back in time.
+
+use std::fs;
+
+use serde_json::json;
+
+use super::{strand, with_an_insert_of_n3_that_only_n2_has};
+use crate::harness::{TestFleet, eventually};
+use crate::joining::{dir, mark_of, take_image};
+
+const ROUNDS: usize = 6;
+
+/// Runs a random command on both nodes at once. Says whether a discard took the write.
+fn race(fleet: &TestFleet, rng: &mut fastrand::Rng) -> bool {
+    let verbs = ["replay?force=true", "replay?force=true", "replay", "discard"];
+    let orders = [2, 3].map(|index| (fleet.n(index), verbs[rng.usize(..verbs.len())]));
+    let victim = ["n2", "n3"].get(rng.usize(..5));
+    let delay = std::time::Duration::from_millis(rng.u64(..40));
+    std::thread::scope(|scope| {
+        let runs = orders.map(|(node, verb)| {
+            scope.spawn(move || {
+                let reply = node.post(&format!("/v1/stranded/{verb}"), "");
+                verb == "discard" && reply.status == 200 && reply.ok()["transactions"] == 1
+            })
+        });
+        if let Some(name) = victim {
+            std::thread::sleep(delay);
+            fleet.kill(name).and_then(|_| fleet.start(name)).unwrap();
+        }
+        runs.map(|it| it.join().unwrap()).contains(&true)
+    })
+}
+
+#[test]
+fn a_stranded_write_is_replayed_at_most_once_and_never_both_replayed_and_discarded() {
+    for seed in meshrow_seeds::seeds(0..2) {
+        let (fleet, mut rng) =
+            (with_an_insert_of_n3_that_only_n2_has(), fastrand::Rng::with_seed(seed));
+        strand(&fleet, [1, 1]);
+        // Each image still lists the write.
+        let image = |name: &str, round: usize| fleet.dir().join(format!("{name}-{round}"));
+        for (name, round) in
+            ["n2", "n3"].into_iter().flat_map(|it| (0..ROUNDS).map(move |at| (it, at)))
+        {
+            take_image(&fleet, name, &image(name, round));
+        }
+        let (mut effects, mut is_discarded) = (0, false);
+        for round in 0..ROUNDS {
+            let cut = ["n2", "n3"].get(rng.usize(..8));
+            cut.into_iter().for_each(|it| _ = fleet.partition(it).unwrap());
+            is_discarded |= race(&fleet, &mut rng);
+            fleet.heal().unwrap();
+            fleet.converge();
+            // A second effect then shows as the rows' return.
+            let deleted = fleet.n(0).write("DELETE FROM items").ok();
+            effects += u32::from(deleted["results"][0]["rows_affected"] != json!(0));
+            assert!(
+                effects + u32::from(is_discarded) <= 1,
+                "it was settled twice in round {round}"
+            );
+
+            let index = rng.usize(2..4);
+            let (name, mark) = (&format!("n{index}"), mark_of(&fleet.n(index)));
+            let (home, list) = (dir(&fleet, name), "stranded.db");
+            fleet.kill(name).unwrap();
+            match rng.bool() {
+                true => fs::rename(image(name, round).join(list), home.join(list)).unwrap(),
+                false => {
+                    fs::remove_dir_all(&home).unwrap();
+                    fs::rename(image(name, round), &home)
+                        .and_then(|()| fs::remove_file(mark))
+                        .unwrap();
+                }
+            }
+            fleet.start(name).unwrap();
+        }
+        eventually("it replays", || {
+            fleet.n(2).post("/v1/stranded/replay?force=true", "").status == 200
+        });
+        let is_new = fleet.n(2).count() > 0;
+        assert!(effects + u32::from(is_discarded) + u32::from(is_new) <= 1, "it was settled twice");
+    }
+}

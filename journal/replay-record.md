@@ -1,0 +1,33 @@
+# The fleet state records each replay
+
+## The problem
+
+Two nodes can list one stranded write. In 0.5.0 a replay was known from its idempotency key, its node's `stranded.db` and the logs. A snapshot carries none of those, so [a second node could replay or discard the write](bugs/two_nodes_replay_one_write.md) once the first had lost its list. And `--force` went on without the members that could have told it.
+
+## Options
+
+| Record | Why it lost or won |
+|---|---|
+| A decree before the replay | If the node is then lost, the others drop their copies of a write that was never replayed |
+| A decree after it | A crash between the two leaves the bug |
+| **Spans in the replay's own head** | No crash parts them from the write, and they are lost or stranded with it |
+
+## The design
+
+Every replay names its writes, and [the fleet state](../crates/core/src/fleet_state/replays.rs) keeps the spans. A node claims its writes, gets all that every member holds, and only then looks at the record. So `--force` cannot pass an absent member: a node that is cut off sees the same whether or not another has replayed the write.
+
+A keyed write's retry succeeds as soon as its node holds the replay. That replaced the empty transactions which 0.5.0 wrote to use up keys.
+
+**The record must stay small,** since it is kept for good. Each replay's span reaches back to the write before it, so spans join. A list that is replayed whole takes one entry for each origin, however long it is.
+
+**A replay can be stranded in its turn,** while another node still lists the first write. The list therefore keeps what each stranded replay named, and its own replay names that again. Claims are by origin, so that those two nodes exclude each other too.
+
+**Spans are kept by the run that replayed them.** The first draft kept one set. If the log had lost a stranded replay, the node took what it had named from the difference between its own record and the fleet's. But that difference is empty exactly when another node has replayed the same write, which is the case that matters.
+
+**No span is named twice.** A replay leaves out what the record has already. Otherwise a stranded replay would overlap earlier, honest ones, and pass for a repeat.
+
+**What was read from a damaged file names only a hash of its list.** A part may be missing, so it must not stand for another node's sound copy, or confirm a retry. The hash still keeps a crash from repeating it.
+
+## Replays of 0.5.0
+
+Those have a key and are not in the record, since some nodes would have applied them before format 6 and some after. A node that still lists such a write finds the old traces, and names the write in an empty transaction. If 0.5.0 had already lost every trace, nothing can tell.

@@ -10,8 +10,8 @@ use crate::joining::{dir, mark_of, take_image};
 
 const ROUNDS: usize = 6;
 
-/// Runs a random command on both nodes at once. Says whether a discard took the write.
-fn race(fleet: &TestFleet, rng: &mut fastrand::Rng) -> bool {
+/// Runs a random command on both nodes at once. Counts the replays and the discards that took the write.
+fn race(fleet: &TestFleet, rng: &mut fastrand::Rng) -> (u32, u32) {
     let verbs = ["replay?force=true", "replay?force=true", "replay", "discard"];
     let orders = [2, 3].map(|index| (fleet.n(index), verbs[rng.usize(..verbs.len())]));
     let victim = ["n2", "n3"].get(rng.usize(..5));
@@ -20,14 +20,16 @@ fn race(fleet: &TestFleet, rng: &mut fastrand::Rng) -> bool {
         let runs = orders.map(|(node, verb)| {
             scope.spawn(move || {
                 let reply = node.post(&format!("/v1/stranded/{verb}"), "");
-                verb == "discard" && reply.status == 200 && reply.ok()["transactions"] == 1
+                (reply.status == 200 && reply.ok()["transactions"] == 1).then_some(verb)
             })
         });
         if let Some(name) = victim {
             std::thread::sleep(delay);
             fleet.kill(name).and_then(|_| fleet.start(name)).unwrap();
         }
-        runs.map(|it| it.join().unwrap()).contains(&true)
+        let won = Vec::from_iter(runs.into_iter().filter_map(|it| it.join().unwrap()));
+        let discards = won.iter().filter(|it| **it == "discard").count() as u32;
+        (won.len() as u32 - discards, discards)
     })
 }
 
@@ -44,20 +46,18 @@ fn a_stranded_write_is_replayed_at_most_once_and_never_both_replayed_and_discard
         {
             take_image(&fleet, name, &image(name, round));
         }
-        let (mut effects, mut is_discarded) = (0, false);
+        let (mut effects, mut replays, mut discards) = (0, 0, 0);
         for round in 0..ROUNDS {
-            let cut = ["n2", "n3"].get(rng.usize(..8));
+            let cut = ["n2", "n3"].get(rng.usize(..2 + 3 * round));
             cut.into_iter().for_each(|it| _ = fleet.partition(it).unwrap());
-            is_discarded |= race(&fleet, &mut rng);
+            let won = race(&fleet, &mut rng);
+            (replays, discards) = (replays + won.0, discards + won.1);
             fleet.heal().unwrap();
             fleet.converge();
             // A second effect then shows as the rows' return.
             let deleted = fleet.n(0).write("DELETE FROM items").ok();
             effects += u32::from(deleted["results"][0]["rows_affected"] != json!(0));
-            assert!(
-                effects + u32::from(is_discarded) <= 1,
-                "it was settled twice in round {round}"
-            );
+            assert!(effects.max(replays) + discards <= 1, "it was settled twice in round {round}");
 
             let index = rng.usize(2..4);
             let (name, mark) = (&format!("n{index}"), mark_of(&fleet.n(index)));
@@ -78,6 +78,6 @@ fn a_stranded_write_is_replayed_at_most_once_and_never_both_replayed_and_discard
             fleet.n(2).post("/v1/stranded/replay?force=true", "").status == 200
         });
         let is_new = fleet.n(2).count() > 0;
-        assert!(effects + u32::from(is_discarded) + u32::from(is_new) <= 1, "it was settled twice");
+        assert!(effects + discards + u32::from(is_new) <= 1, "it was settled twice");
     }
 }

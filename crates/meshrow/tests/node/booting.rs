@@ -1,5 +1,7 @@
 //! Machines that boot, and so have lost their marks.
 
+mod marks;
+
 use std::fs;
 use std::time::{Duration, Instant};
 

@@ -1,6 +1,8 @@
 //! Keeps a member's high-water [`Mark`] in a shared-memory file, which survives a restart but not a
 //! boot. Without that file, a starting node has to wait for its peers.
 //!
+//! - A mark counts only on a tmpfs, since any other file can be rolled back with the disk. It also
+//!   names its boot, since a tmpfs can be saved and filled again.
 //! - The running process locks the file, so a clone on the same machine cannot use the original's
 //!   mark.
 //! - One node can run as several members in turn, for example after a start on an empty mount
@@ -14,6 +16,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 use meshrow_core::consensus::Vote;
@@ -31,7 +34,13 @@ use crate::Directory;
 const SHARED_MEMORY: &str = "/dev/shm";
 /// Where the recent part lies. It is within one page, so no kill can cut its write short.
 const RECENT_AT: usize = 1 << 20;
+/// Where the id of the boot lies, which ends the file.
+const BOOT_AT: usize = RECENT_AT + 4096;
 const UNUSED_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// The kernel draws it anew at each boot.
+static BOOT_ID: LazyLock<Vec<u8>> =
+    LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
 
 /// Begins the names of this user's marks and links.
 fn prefix() -> String {
@@ -181,6 +190,8 @@ impl MarkFile {
         let Some(file) = &self.file else { return };
         self.is_locked = self.is_locked || file.try_lock().is_ok();
         self.whole = self.write_at(0, self.mark.as_ref(), 0).filter(|_| self.names.is_some());
+        // Written first, it could come to vouch for another boot's mark.
+        let _ = file.write_all_at(&BOOT_ID, BOOT_AT as u64);
     }
 
     /// Gives nothing if it fails, or if what it wrote reaches into the recent part's place.
@@ -254,6 +265,9 @@ fn open(path: &Path, create: bool) -> io::Result<File> {
     let mut options = OpenOptions::new();
     options.read(true).write(true).create(create).mode(0o600).custom_flags(libc::O_NOFOLLOW);
     let file = options.open(path)?;
+    if rustix::fs::fstatfs(&file)?.f_type as u32 != libc::TMPFS_MAGIC as u32 {
+        return Err(io::Error::other(format!("{SHARED_MEMORY} is not a tmpfs")));
+    }
     let is_own = file.metadata()?.uid() == geteuid().as_raw();
     if is_own { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
 }
@@ -272,6 +286,10 @@ fn read_path(path: &Path) -> Option<Mark> {
 fn read(mut file: &File) -> Option<Mark> {
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes).ok()?;
+    // Version 0.5.0 named no boot. A tmpfs starts empty, so it wrote its mark in this one.
+    if bytes.get(BOOT_AT..).is_some_and(|boot| !boot.is_empty() && *boot != **BOOT_ID) {
+        return None;
+    }
     let (whole, check) = decode(&bytes, 0)?;
     Some(match check.and_then(|check| decode(bytes.get(RECENT_AT..)?, check)) {
         Some((recent, Some(_))) => whole.with_recent(recent),
@@ -303,7 +321,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_mark_keeps_its_age_through_a_run_that_never_starts() {
+    fn a_mark_keeps_its_age_through_a_run_that_never_starts_and_counts_after_an_upgrade() {
         let temp = tempfile::tempdir().unwrap();
         let (dir, member) =
             (Directory::lock(&temp).unwrap(), MemberId(crate::random_id().unwrap()));
@@ -329,6 +347,9 @@ mod tests {
         drop(first);
         begin(2).note_vote(&Vote::default());
         assert!(begin(3).mark.unwrap().age >= age);
+        // As version 0.5.0 left it.
+        open(&mark_path(member), false).unwrap().set_len(BOOT_AT as u64).unwrap();
+        assert!(begin(4).mark.is_some());
         fs::remove_file(mark_path(member)).unwrap();
     }
 

@@ -14,8 +14,8 @@ The peer compares those with its own, and both then report the fork. Keeping mor
 
 **Second fix.** A side that was over 16,384 landmarks ahead told a fork only by its latest use of force, so using force again hid the fork. From format 5 the ledger keeps a digest of every forced decree, at about 8 bytes each. A fork by force is thus reported at any distance.
 
-**Still open.** At that distance, rows can cross in the moment before the report. And a fork without force goes unnoticed, which takes most voters booting from old images.
+**Third fix.** A fork without force still went unnoticed at that distance. From format 6, a peer whose decrees a node cannot check counts as forked, and the node takes none of its decrees, summaries or snapshots. That also covers a side that had passed only seals when the two parted.
 
-No ledger of bounded size can tell every such fork. A side may have parted at any decree and stopped there, so the other must be able to check each one. Refusing every peer that it cannot check would strand the writes of members that were merely away. A ledger without a bound would in time outgrow the frame that offers a snapshot.
+No ledger of bounded size can tell every such fork. A side may have parted at any decree and stopped there, so the other must be able to check each one. So a member that was merely away for 16,384 landmarks must be retired by force, and its unsent writes are stranded. They can be replayed, which is better than a silent merge. A ledger without a bound would in time outgrow the frame that offers a snapshot.
 
-**Tests.** `forks::both_sides_report_a_fork_and_stay_apart_though_one_is_over_256_decrees_ahead` in the simulator, and `landmarks` among the ledger's, where `a_fork_by_force_shows_however_far_ahead_a_side_is_and_though_it_has_used_force_since` shows the second fix. `known_issue_that_a_fork_goes_unnoticed_once_one_side_has_forgotten_where_they_parted` shows the limit.
+**Tests.** `forks::both_sides_report_a_fork_and_stay_apart_though_one_is_over_256_decrees_ahead` in the simulator, and `landmarks` among the ledger's, where `a_fork_by_force_shows_however_far_ahead_a_side_is_and_though_it_has_used_force_since` shows the second fix. `a_side_that_has_forgotten_where_they_parted_still_takes_nothing_of_the_other` shows the third.

@@ -29,6 +29,8 @@ pub struct Author {
     declared: BTreeMap<OriginId, Micros>,
     /// How far the node's tables were pruned when it last wrote rows.
     pruned: Micros,
+    /// The [`FleetState::lineage`] when it last wrote rows.
+    lineage: (u64, u32),
     /// The run before this one, if the disk is known to have lost nothing of it.
     whole_run: Option<OriginId>,
 }
@@ -36,7 +38,7 @@ pub struct Author {
 impl Author {
     /// `origin` must be random and never used before.
     pub fn new(origin: OriginId) -> Self {
-        Self { origin, declared: BTreeMap::new(), pruned: 0, whole_run: None }
+        Self { origin, declared: BTreeMap::new(), pruned: 0, lineage: (0, 0), whole_run: None }
     }
 
     /// Makes this origin's start record that the disk has lost nothing of that earlier run.
@@ -100,7 +102,11 @@ impl Author {
     ) -> Txn {
         // Every member holds what is sealed.
         let unsealed = causes.iter().copied().filter(|dep| dep.time > fleet_state.prune_point());
-        let deps = self.declare(fleet_state, unsealed.chain([fleet_state.schema_stamp()]));
+        // The other side of a fork refuses a forced decree, and so all the rows that follow it.
+        let is_forced = std::mem::replace(&mut self.lineage, fleet_state.lineage()) != self.lineage;
+        let decree = is_forced.then(|| fleet_state.decree_stamp());
+        let deps =
+            self.declare(fleet_state, unsealed.chain([fleet_state.schema_stamp()]).chain(decree));
         Txn::of_rows(self.next_id(fleet_state), stamp.time, deps, rows)
     }
 

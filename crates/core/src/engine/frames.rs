@@ -60,6 +60,12 @@ impl Engine {
     fn on_message(&mut self, now: Now, (from, member): (Address, MemberId), message: Message) {
         let steady = now.steady;
         match message {
+            Message::Overlay(overlay::Message::Push(_))
+            | Message::Pull(_)
+            | Message::Pulled(_)
+            | Message::Swap(_)
+            | Message::Swapped(_)
+                if self.fork.is_on_other_side((from, member)) => {}
             Message::Overlay(message) => {
                 self.node.overlay.on_message(steady, now.wall, from, message)
             }

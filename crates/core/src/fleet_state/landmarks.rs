@@ -97,15 +97,25 @@ impl FleetState {
         landmarks.len() == LANDMARKS && landmarks.range(..=number).next().is_none()
     }
 
-    /// Whether this node is known to have passed another decree under that number.
+    /// Whether this node has passed a decree of that number, and remembers nothing to compare another's
+    /// with. That counts as a fork, since merging would hide one.
+    pub(super) fn cannot_check(&self, number: u64) -> bool {
+        self.has_format_6()
+            && number <= self.decree_number()
+            && self.decree_digest(number).is_none()
+            && self.last_landmark(number).is_none()
+    }
+
+    /// Whether this node has passed another decree under that number, or cannot rule that out.
     pub(super) fn has_other_decree(&self, number: u64, decree: &Decree) -> bool {
         if let Some(is_same) = self.was_decreed(number, decree) {
             return !is_same;
         }
         let landmarks = &self.decreed.landmarks;
-        number <= self.decree_number()
-            && self.last_landmark(number).is_some()
-            && landmarks.get(&number).map(|it| it.own) != own_digest(decree)
+        self.cannot_check(number)
+            || number <= self.decree_number()
+                && self.last_landmark(number).is_some()
+                && landmarks.get(&number).map(|it| it.own) != own_digest(decree)
     }
 
     /// `None` unless this node has that many decrees.

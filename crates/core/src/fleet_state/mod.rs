@@ -259,9 +259,9 @@ impl FleetState {
     }
 
     /// Whether a node with that latest decree and digest is known to have passed different decrees
-    /// from this one. That happens only if force was used while a majority was merely cut off.
+    /// from this one, or is too far behind to be checked.
     pub fn has_forked_from(&self, number: u64, digest: u64) -> bool {
-        self.decree_digest(number).is_some_and(|ours| ours != digest)
+        self.decree_digest(number).map_or_else(|| self.cannot_check(number), |ours| ours != digest)
     }
 
     /// The number of the decree that made the current schema; zero before any.

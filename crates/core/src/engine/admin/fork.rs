@@ -147,7 +147,10 @@ impl Fork {
     ) -> bool {
         match node.durable.decree_digest(its.decree) {
             Some(ours) => ours != its.decree_digest,
-            None => self.is_on_other_side(peer),
+            None => {
+                self.is_on_other_side(peer)
+                    || node.durable.has_forked_from(its.decree, its.decree_digest)
+            }
         }
     }
 

@@ -56,13 +56,14 @@ fn neither_side_of_a_fork_takes_the_others_decrees_or_snapshot_however_far_ahead
         change_schema(&mut ahead, "b");
         pass_decrees(&mut ahead, DIGESTS + 1);
         assert_eq!(ahead.fleet_state.check(behind.log.last().unwrap()), Verdict::Refused);
-        pass_decrees(&mut ahead, if is_forced { LANDMARKS } else { 0 });
-
         let plan =
             |to: &Node, from: &Node| to.fleet_state.plan_install(&from.fleet_state, to.id, false);
         let refusal = Install::Refuse("the donor passed other decrees than this node");
         assert!(plan(&behind, &ahead) == refusal && plan(&ahead, &behind) == refusal);
         assert!(matches!(plan(&lagging, &ahead), Install::Merge(_)));
+        pass_decrees(&mut ahead, LANDMARKS);
+        assert!(plan(&behind, &ahead) == refusal && plan(&ahead, &behind) == refusal);
+        assert_eq!(plan(&lagging, &ahead), refusal, "it cannot be told from the other side");
     }
 }
 
@@ -70,6 +71,8 @@ fn neither_side_of_a_fork_takes_the_others_decrees_or_snapshot_however_far_ahead
 fn a_fork_by_force_shows_however_far_ahead_a_side_is_and_though_it_has_used_force_since() {
     for is_forced_ahead in [false, true] {
         let mut nodes = fleet::<3>();
+        // From format 6 on, every node that is so far behind counts as forked.
+        nodes.iter_mut().for_each(|node| node.fleet_state.decreed.format = 5);
         let ids = nodes.each_ref().map(|node| node.id);
         nodes[0].decree(Decree::Voters(ids.into()));
         share(&mut nodes);
@@ -90,10 +93,26 @@ fn a_fork_by_force_shows_however_far_ahead_a_side_is_and_though_it_has_used_forc
     }
 }
 
+/// Its author has published no decree, and its side has changed no schema.
+#[test]
+fn a_write_that_follows_a_forced_decree_does_not_reach_the_other_side() {
+    let mut nodes = fleet::<3>();
+    let ids = nodes.each_ref().map(|node| node.id);
+    nodes[0].decree(Decree::Voters(ids.into()));
+    share(&mut nodes);
+    let [mut kept, mut forcing, mut follower] = nodes;
+    let mut lagging = kept.clone();
+    change_schema(&mut kept, "a");
+    forcing.decree(Decree::Voters(vec![forcing.id]));
+    follower.learn(&forcing.log);
+    let write = follower.write(&[]);
+    [&mut kept, &mut lagging].into_iter().for_each(|node| node.learn(&follower.log));
+    assert!(!kept.log.contains(&write) && lagging.log.contains(&write));
+}
+
 /// Neither side has used force, as when voters boot from old images.
 #[test]
-#[should_panic(expected = "the fork goes unnoticed")]
-fn known_issue_that_a_fork_goes_unnoticed_once_one_side_has_forgotten_where_they_parted() {
+fn a_side_that_has_forgotten_where_they_parted_still_takes_nothing_of_the_other() {
     let [mut ahead] = fleet();
     let mut behind = ahead.clone();
     change_schema(&mut behind, "a");
@@ -102,6 +121,24 @@ fn known_issue_that_a_fork_goes_unnoticed_once_one_side_has_forgotten_where_they
     assert!(ahead.fleet_state.has_forked_beyond(&behind.fleet_state));
     pass_decrees(&mut ahead, 1);
     assert!(ahead.fleet_state.has_forked_beyond(&behind.fleet_state), "the fork goes unnoticed");
+    let theirs = &behind.fleet_state;
+    assert!(ahead.fleet_state.has_forked_from(theirs.decree_number(), theirs.latest_digest()));
+    behind.write(&[]);
+    ahead.learn(&behind.log);
+    assert!(!ahead.log.contains(behind.log.last().unwrap()));
+}
+
+#[test]
+fn a_side_that_had_only_sealed_when_they_parted_takes_nothing_of_the_other() {
+    let mut nodes = fleet::<1>();
+    let mut behind = nodes[0].clone();
+    behind.restart(101);
+    change_schema(&mut behind, "a");
+    for _ in 0..=DIGESTS {
+        nodes[0].write(&[]);
+        seal(&mut nodes);
+    }
+    assert!(nodes[0].fleet_state.has_forked(&behind.fleet_state));
 }
 
 #[test]

@@ -12,3 +12,5 @@ and only the absent member had held that seal up. After it, the original looked 
 
 **Test.** `moves::no_seal_on_an_originals_earlier_reports_forgets_that_it_may_be_running`, in the simulator's suite. It fails without the fix. The simulator's own check had
 made the same assumption, and now looks past seals.
+
+**A second way.** The simulator's seed 2150020415 had the original report after the move, while no majority could admit it again. A seal then passed on those reports, with the same effect. Now no seal is proposed while a member that has moved is neither retired nor admitted again. `moves::no_seal_passes_on_an_originals_reports_until_it_is_admitted_again`, among the fleet state's tests, fails without that.

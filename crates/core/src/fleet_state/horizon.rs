@@ -102,7 +102,9 @@ impl FleetState {
 
     /// The latest seal that the reports allow, if it moves the prune point.
     pub fn next_seal(&self) -> Option<Seal> {
-        self.seal_at(self.settled_by_all())
+        // It would forget the move of a member whose original has reported, and awaits its admission.
+        let has_original = self.replaced().any(|(id, _)| self.moved_to(id).is_some());
+        self.seal_at(self.settled_by_all()).filter(|_| !has_original)
     }
 
     pub(super) fn seal_at(&self, point: Micros) -> Option<Seal> {

@@ -75,7 +75,7 @@ impl Doubt {
     }
 
     /// A peer was stopped, and this disk did not see it return. So no one power cut ended both runs,
-    /// and the peer cannot say what this member did meanwhile.
+    /// and no peer can say what this member did meanwhile.
     pub(super) fn after_absence(self) -> Self {
         self.suspect_if(self.level == Level::Crash)
     }

@@ -253,10 +253,27 @@ impl Voter {
         let was_absent = |it: &Answer| {
             it.run.follows_a_stop() && !self.known_runs.iter().any(|known| it.run.is_of(*known))
         };
-        if is_alone_with_the_lost && quorum_round.answers.values().any(was_absent) {
+        if is_alone_with_the_lost
+            && quorum_round.answers.values().any(was_absent)
+            && !self.was_watched(quorum_round, fleet_state)
+        {
             self.change_doubt(Doubt::after_absence, out);
         }
         is_alone_with_the_lost && self.vote.doubt.is_suspect()
+    }
+
+    /// Whether at least one of those that answer has been running at every moment since this disk ends.
+    fn was_watched(&self, quorum_round: &QuorumRound, fleet_state: &FleetState) -> bool {
+        let answers = &quorum_round.answers;
+        let mut runs: Vec<_> = fleet_state.origins().iter().collect();
+        runs.retain(|(_, run)| answers.contains_key(&run.member));
+        runs.sort_by_key(|(_, run)| run.started);
+        let mut watched_until = 0;
+        runs.into_iter().any(|(id, run)| {
+            let is_linked = self.known_runs.contains(id) || run.started <= watched_until;
+            watched_until = watched_until.max(if is_linked { run.time } else { 0 });
+            is_linked && answers[&run.member].run.is_of(*id)
+        })
     }
 
     fn save(&mut self, out: &mut Outbox) {

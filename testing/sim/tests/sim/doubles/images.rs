@@ -221,6 +221,26 @@ fn voters_that_were_shut_down_in_any_order_need_no_operator() {
     }
 }
 
+/// One of the two that are left is always running, and would know of a decree.
+#[test]
+fn two_lost_disks_and_a_power_cut_need_no_operator_though_the_other_voters_restart_in_turn() {
+    for restarted in [&[0][..], &[0, 1], &[0, 1, 0]] {
+        play_with(5, &settings(false), |world| {
+            world.run(20 * SECOND)?;
+            (2..5).for_each(|host| world.reboot(host));
+            (3..5).for_each(|host| world.wipe(host));
+            for &host in restarted {
+                world.kill(host);
+                world.start(host)?;
+                world.run(5 * SECOND)?;
+            }
+            (2..5).for_each(|host| world.boot(host));
+            world.until("answering", |world| world.divergence().is_none())?;
+            world.must_change_schema(0)
+        });
+    }
+}
+
 /// n0 and n1 agree on a decree, and then n0 is rolled back and n1 wiped.
 fn forget_a_decree(boots: bool, how: Absence) {
     play_with(3, &settings(boots), |world| {

@@ -160,10 +160,10 @@ On 00d83555, which has the last change to the protocol, 20,000 new seeds ran, an
 
 | | Failed inside the model | Failed beyond it |
 |---|---|---|
-| 00d83555 | One of 14,516: 7150010804 | Five of 5,484: 2150020415, 4150000245, 5150000107, 5150000160 and 5150010107. None is traced |
+| 00d83555 | One of 14,516: 7150010804 | Five of 5,484: 2150020415, 4150000245, 5150000107, 5150000160 and 5150010107. They were [traced later](one-more-voter.md#what-the-simulators-failures-were) |
 | 0.4.0 | One of 3,622: 2150000027 | Two of 1,378: 4150000245 and 5150000107 |
 
-7150010804 fails through a mistake in the check, which is still there. Two of three voters boot, and go on without a write that only the third ever held. The check overlooks one of those boots, because that disk has moved and still speaks under its former id.
+7150010804 fails through a mistake in that release's check. Two of three voters boot, and go on without a write that only the third ever held. The check overlooks one of those boots, because that disk has moved and still speaks under its former id.
 
 The test against plain SQLite passed 10,100 new seeds: 1,000 at first, 6,900 on 260fdf29 and 2,200 on ca072e17.
 

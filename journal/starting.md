@@ -74,7 +74,7 @@ The rule above failed that in 57 of 120 seeds with images. A booted node now wri
 | Question | Answer | Why |
 |---|---|---|
 | How does a peer prove that? | By the staleness that it already reports | It needs no new message, and peers of 0.4.0 answer too |
-| Does a voter's own seat count? | Only beside voters that have booted too | Of five, an image and two stale voters would show a row that a strict write had deleted. But two of three must serve after a power cut |
+| Does a voter's own seat count? | Only beside voters that have booted too | Of five, an image and two stale voters would show a row that a strict write had deleted. But two of three must serve after a power cut. [We later gave that up](one-more-voter.md) |
 | How is a boot known? | The peer says so at the end of its reply, where 0.4.0 does not look | A stale voter whose process is restarting looks just like one that has booted. A voter that still runs 0.4.0 counts only if it [shows a power cut](bugs/power_cut_in_upgrade_strands_voters.md) |
 
 **Cost.** A machine that boots in a cut-off region waits, even beside running members. So does a voter that boots while a bare majority is up, such as one of three while another is down,

@@ -15,7 +15,7 @@ A disk whose mark showed a rollback counted a clone too, and so showed a row tha
 That happened in 5 of 400 seeds with moves, each of which had lost a voter for good. The simulator's operator now vouches for a disk in that case, as the node's health advises.
 
 **Tests.** In the simulator's `doubles::stale_peers`: `a_voter_that_boots_cut_off_takes_no_stale_clone_for_another_voter` and `a_rolled_back_disk_does_not_give_up_what_it_lost_on_a_clones_word`.
-`a_bare_majority_with_a_moved_voter_serves_after_a_power_cut_once_that_one_is_trusted` shows the remedy.
+`just_enough_voters_of_which_one_has_moved_serve_after_a_power_cut_once_that_one_is_trusted` shows the remedy.
 
 **Changed tests.** A test of the simulator demanded that three voters of seven serve beside one at a new address, with the rest gone. To those three, that is the very history of this bug. The rest now move too, its assertions are the same, and its name is `moved_voters_count_once_every_voter_has_answered`.
 [A test beside 0.4.0](moved_old_voter_strands_upgraded_one.md) demanded the like of three voters. It now demands the wait, and then the remedy.

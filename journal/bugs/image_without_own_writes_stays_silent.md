@@ -6,7 +6,9 @@
 
 **Cause.** A node knows that its disk was old only from [a lost transaction of its own member](rolled_back_disk_says_nothing.md). It had made none since the image. With 15 s before the power cut, the warning came.
 
-**Still open, and no fix can cover every case.** Take two histories, in both of which a peer sends a delete and the node then loses power:
+That history no longer gives an old answer, since [one more voter must return](../one-more-voter.md). But an image can still lack a write that only a minority of the voters held.
+
+**No fix can give the warning in every case.** Take two histories, in both of which a peer sends a delete and the node then loses power:
 
 1. The delete arrives, and a client reads its result. The power fails before any frame from the node has reached a peer. The node boots from an image that was taken just before the delete.
 2. The delete is lost on its way, and the node boots from its own disk.

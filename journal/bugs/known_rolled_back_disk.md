@@ -30,9 +30,8 @@ a transaction of its own that it lacks, it knows that it was rolled back, and wa
 **A voucher that was as old.** Under [the rule of 0.4.0](../starting.md), one proven member let a booted node serve, though that member might have been cut off since before the image.
 The node now first catches up with most voters, or with a peer whose own staleness shows that it has done so since the boot. [The journal](../starting.md#most-voters-since-the-boot) has the options and the cost.
 
-**Still open.** An image shows old rows if it boots together with voters that are as old, and makes up a majority with them. Their disks, and all that reaches them, are those of a fleet that
-lost power and a minority, which must serve. `--wait-for-voters` closes that. An image can also lack a write that it once showed, if only a minority of the voters has it, and those are out of reach.
+**Voters that were as old.** An image still showed old rows if it booted together with stale voters, and made up a majority with them. That now takes [one voter more](../one-more-voter.md). [Two limits](../limits-of-the-design.md#images-that-look-like-a-power-cut) remain.
 
 **Tests.** `joining::a_disk_that_is_rolled_back_unseen_and_boots_cut_off_waits_or_if_trusted_lists_its_writes` and `booting::an_image_that_boots_beside_peers_that_are_as_old_shows_no_deleted_row` on real processes,
 and `doubles::images` and `doubles::stale_peers` in the simulator. Random runs draw boots, and check that a booted node has every write that most voters held.
-`known_issue_an_image_shows_old_rows_if_most_voters_are_as_old_and_boot_with_it` is expected to fail, and shows what is open.
+`known_issue_images_of_two_voters_of_seven_show_old_rows_beside_three_that_are_as_old` is expected to fail, and shows one of the limits.

@@ -245,8 +245,11 @@ pub struct Reply {
     pub has_booted: Option<bool>,
 }
 
-fn if_present<'de, D: serde::Deserializer<'de>>(rest: D) -> Result<Option<bool>, D::Error> {
-    Ok(Option::deserialize(rest).unwrap_or(None))
+/// Reads a field at the end of a frame, which a sender may leave out.
+fn if_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 impl Reply {

@@ -21,6 +21,9 @@ pub struct Answer {
     pub decree: (u64, u64),
     pub stale: Option<Micros>,
     pub time: PeerTime,
+    /// The sender is a voter that may be a clone. Version 0.5.0 neither writes nor reads this.
+    #[serde(deserialize_with = "super::if_present")]
+    pub may_share_seat: bool,
 }
 
 /// A peer's steady clock, which starts again with each run.

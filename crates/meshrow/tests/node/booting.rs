@@ -3,11 +3,12 @@
 mod marks;
 
 use std::fs;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use meshrow_fleet::Cut;
 
-use crate::harness::{Http, TestFleet, eventually};
+use crate::harness::{BINARY, Http, TestFleet, eventually};
 use crate::joining::{await_reason, dir, launch, mark_of, secret, take_image};
 use crate::members::await_voters;
 use crate::process::Process;
@@ -46,8 +47,29 @@ fn serve_after_a_power_cut(size: usize, lost: usize) {
 }
 
 #[test]
-fn three_nodes_serve_after_a_power_cut_from_which_one_does_not_return() {
-    serve_after_a_power_cut(3, 1);
+fn two_voters_of_three_wait_after_a_power_cut_and_say_what_lets_them_go_on() {
+    let fleet = TestFleet::up(3, 1);
+    await_voters(&fleet, 3);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'before')").ok();
+    fleet.converge();
+    cut_power(&fleet, 0..3);
+    launch(&fleet, "n0,n1");
+    for advice in ["(silent: n2)", "--trust-disk", "meshrow member retire LOST_VOTER --force"] {
+        (0..2).for_each(|index| await_reason(&fleet.n(index), advice));
+    }
+    fleet.kill("n0,n1").unwrap();
+    let trusted = ["n0", "n1"].map(|name| {
+        let address = fleet.node(name).unwrap().peer.to_string();
+        let options = ["--name", name, "--trust-disk", "--peer", &address, &secret(&fleet)];
+        Process::start(&dir(&fleet, name), &options)
+    });
+    trusted.iter().for_each(|it| it.http.await_health());
+    let mut retire = Command::new(BINARY);
+    retire.args(["member", "retire", "n2", "--force", "--url", &trusted[0].http.url]);
+    assert!(retire.status().unwrap().success());
+    assert_eq!(trusted[1].http.count(), 1);
+    let ddl = "CREATE TABLE IF NOT EXISTS later (id INTEGER PRIMARY KEY)";
+    eventually("the fleet decides", || trusted[1].http.migrate(ddl).status == 200);
 }
 
 #[test]
@@ -61,9 +83,9 @@ fn twelve_nodes_serve_after_a_power_cut_from_which_one_does_not_return() {
 }
 
 #[test]
-fn a_fleet_serves_after_a_power_cut_from_which_three_voters_of_seven_do_not_return() {
-    serve_after_a_power_cut(7, 3);
-    serve_after_a_power_cut(12, 3);
+fn a_fleet_serves_after_a_power_cut_from_which_two_voters_of_seven_do_not_return() {
+    serve_after_a_power_cut(7, 2);
+    serve_after_a_power_cut(12, 2);
 }
 
 #[test]
@@ -71,13 +93,14 @@ fn an_image_that_passed_for_a_power_cut_says_so_once_it_knows_and_keeps_its_writ
     let fleet = TestFleet::up(5, 1);
     await_voters(&fleet, 5);
     let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
-    fleet.partition("n2,n3").unwrap();
+    fleet.partition("n1,n2,n3").unwrap();
     take_image(&fleet, "n4", &image);
-    node.write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").ok();
-    cut_power(&fleet, 2..5);
+    node.write("INSERT INTO items VALUES (1, 0)").ok();
+    eventually("one peer has it", || fleet.n(0).count() == 1);
+    cut_power(&fleet, 1..5);
     fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
-    fleet.heal().and_then(|_| fleet.partition("n2,n3,n4")).unwrap();
-    launch(&fleet, "n2,n3,n4");
+    fleet.heal().and_then(|_| fleet.partition("n1,n2,n3,n4")).unwrap();
+    launch(&fleet, "n1,n2,n3,n4");
     node.await_health();
     node.write("INSERT INTO items VALUES (2, 0)").ok();
     fleet.heal().unwrap();
@@ -103,14 +126,15 @@ fn boot_an_image_that_lacks_a_peers_write() {
     let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
     // A transaction of its own after the image, even a seal, would give the image away.
     crate::catch_up::await_seal(&node);
-    fleet.partition("n2,n3").unwrap();
+    fleet.partition("n1,n2,n3").unwrap();
     std::thread::sleep(Duration::from_secs(8));
     take_image(&fleet, "n4", &image);
-    fleet.n(0).write_with("strict=true&timeout=90", "INSERT INTO items VALUES (1, 0)").ok();
-    cut_power(&fleet, [4, 3, 2]);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 0)").ok();
+    eventually("it shows the write", || node.count() == 1);
+    cut_power(&fleet, [4, 3, 2, 1]);
     fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
-    fleet.heal().and_then(|_| fleet.partition("n2,n3,n4")).unwrap();
-    launch(&fleet, "n2,n3,n4");
+    fleet.heal().and_then(|_| fleet.partition("n1,n2,n3,n4")).unwrap();
+    launch(&fleet, "n1,n2,n3,n4");
     node.await_health();
     assert_eq!(node.count(), 0);
     fleet.heal().unwrap();
@@ -122,32 +146,32 @@ fn boot_an_image_that_lacks_a_peers_write() {
 
 #[test]
 fn most_voters_that_answered_from_images_keep_their_seats_and_can_replay_their_writes() {
-    let fleet = TestFleet::up(3, 1);
-    await_voters(&fleet, 3);
-    let (node, sound) = (fleet.n(0), fleet.n(2));
+    let fleet = TestFleet::up(5, 1);
+    await_voters(&fleet, 5);
+    let (node, sound) = (fleet.n(0), fleet.n(4));
     let ids = || Vec::from_iter(fleet.all().iter().map(|it| it.status()["member"].clone()));
     let before = ids();
     node.write("INSERT INTO items VALUES (1, 'deleted')").ok();
     fleet.converge();
-    // The images are of one moment, so neither shows that the other is old.
-    fleet.pause("n0,n1").unwrap();
-    let images = ["n0", "n1"].map(|name| {
+    // The images are of one moment, so none shows that another is old.
+    fleet.pause("n0,n1,n2,n3").unwrap();
+    let images = ["n0", "n1", "n2", "n3"].map(|name| {
         let image = fleet.dir().join(format!("image-{name}"));
         take_image(&fleet, name, &image);
         (image, dir(&fleet, name))
     });
     sound.write("DELETE FROM items").ok();
     crate::catch_up::await_seal(&sound);
-    cut_power(&fleet, 0..3);
+    cut_power(&fleet, 0..5);
     for (image, home) in images {
         fs::remove_dir_all(&home).and_then(|()| fs::rename(image, &home)).unwrap();
     }
-    launch(&fleet, "n0,n1");
+    launch(&fleet, "n0,n1,n2,n3");
     node.await_health();
     let key = meshrow_client::new_key();
     let insert = || node.write_keyed(&key, "", "INSERT INTO items VALUES (2, 'stranded')");
     insert().ok();
-    launch(&fleet, "n2");
+    launch(&fleet, "n4");
     for node in fleet.all() {
         eventually("it has the sound voter's rows", || {
             let reply = node.query("", "SELECT id FROM items");
@@ -169,6 +193,16 @@ fn most_voters_that_answered_from_images_keep_their_seats_and_can_replay_their_w
 
 #[test]
 fn an_image_that_boots_beside_peers_that_are_as_old_shows_no_deleted_row() {
+    boot_an_image_with(&[]);
+}
+
+#[test]
+fn an_image_that_boots_together_with_voters_that_are_as_old_shows_no_deleted_row() {
+    boot_an_image_with(&[2, 3]);
+}
+
+fn boot_an_image_with(stale: &[usize]) {
+    let booted = || stale.iter().copied().chain([4]);
     let fleet = TestFleet::up(5, 1);
     await_voters(&fleet, 5);
     let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
@@ -177,10 +211,10 @@ fn an_image_that_boots_beside_peers_that_are_as_old_shows_no_deleted_row() {
     fleet.partition("n2,n3").unwrap();
     take_image(&fleet, "n4", &image);
     node.write_with("strict=true&timeout=90", "DELETE FROM items").ok();
-    cut_power(&fleet, [4]);
+    cut_power(&fleet, booted());
     fleet.kill("n0,n1").and_then(|_| fleet.heal()).unwrap();
     fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
-    launch(&fleet, "n4");
+    launch(&fleet, &names(booted()));
     await_reason(&node, "(silent: n");
     // Longer than it would wait for slow peers.
     let until = Instant::now() + Duration::from_secs(8);

@@ -38,8 +38,6 @@ pub struct Startup {
     pub at_boot: Option<AtBoot>,
     /// What most voters held at that boot, and it had yet to commit when it asked for its start.
     pub owed: Holdings,
-    /// It began with a mark, or has been fresh since. A later leap of its clock does not undo that.
-    pub is_past_boot: bool,
     /// It has heard from a node that knows that its clone has gone on in its name.
     pub is_told_of_clone: bool,
     /// Since when it has had all that it needs to recover its votes, and has not.
@@ -70,7 +68,6 @@ impl World {
             vouchers: Vouchers::default(),
             at_boot: None,
             owed: Holdings::new(),
-            is_past_boot: false,
             is_told_of_clone: false,
             in_touch_since: None,
         }
@@ -171,10 +168,6 @@ impl World {
     /// Runs at each tick of a node.
     pub(super) fn check_serves_alone(&mut self, host: Host) {
         if self.run_mut(host).state == State::Ready {
-            let now = self.clocks(host);
-            let run = self.run_mut(host);
-            run.startup.is_past_boot = run.startup.is_past_boot
-                || run.engine.staleness(now).is_some_and(|it| it + 2 * SECOND <= now.steady);
             return;
         }
         let (now, calm) = (self.now(), self.is_calm_for(host));

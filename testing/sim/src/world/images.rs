@@ -119,7 +119,6 @@ impl World {
         if assurance.mark().is_some() {
             self.history.restarted.insert(member);
         }
-        self.run_mut(host).startup.is_past_boot = assurance.mark().is_some();
         let is_assured = self.run_mut(host).startup.is_assured;
         let past = &mut self.disk_mut(host).past;
         past.is_unvouched = is_member
@@ -275,17 +274,15 @@ impl World {
         } else {
             fleet_state.voters().len()
         };
-        let has_booted = |(id, _): &(MemberId, &Member)| {
-            (fleet_state.voters() == [*me] || fleet_state.voters().contains(id))
-                && living.iter().any(|it| {
-                    is_at(it, id) && self.disk(*it).past.served && self.has_just_booted(*it)
-                })
+        // A node without a seat leaves out one voter that is starting.
+        let is_starting = |(id, _): &(MemberId, &Member)| {
+            fleet_state.voters().contains(id)
+                && living.iter().any(|it| is_at(it, id) && !self.answers(*it))
         };
+        let doubted = usize::from(own == 0 && others().any(|it| is_starting(&it)));
         let lacks_voters =
             self.machines[host].run.as_ref().is_some_and(|it| it.startup.at_boot.is_some())
-                && seats >= at_home + majority(seats)
-                && others().filter(|it| has_booted(it) && !has_moved(it)).count() + own
-                    < majority(seats);
+                && seats + doubted >= at_home + majority(seats);
         voters.1 > 0
             && (lacks_voters || voters.0 + own < majority(seats) && !living.iter().any(can_vouch))
     }

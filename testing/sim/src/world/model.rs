@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use meshrow_core::consensus::majority;
-use meshrow_core::engine::{Now, State};
+use meshrow_core::engine::State;
 use meshrow_core::ids::MemberId;
 
 use super::{World, address, trace};
@@ -26,8 +26,6 @@ pub struct AtBoot {
     /// The other disks, each with its lineage and what it held.
     disks: Vec<(Host, u64, Holdings)>,
     decree: u64,
-    /// The members that it has heard from since, and that had just booted too.
-    booted: BTreeSet<MemberId>,
 }
 
 impl World {
@@ -36,15 +34,13 @@ impl World {
         AtBoot {
             disks: others.map(|it| (it, self.disk(it).past.lineage, self.held(it))).collect(),
             decree: self.history.decrees.values().map(|it| it.number).max().unwrap_or(0),
-            booted: BTreeSet::new(),
         }
     }
 
     /// A member is about to start. After a boot, it must answer with every write that most voters held then.
-    /// Its own seat counts as a holder, unless most voters have lost power and lack the write.
+    /// Its own seat counts as a holder.
     pub(super) fn note_what_voters_held(&mut self, host: Host) {
-        let Some(AtBoot { mut disks, decree, booted }) = self.run_mut(host).startup.at_boot.take()
-        else {
+        let Some(AtBoot { mut disks, decree }) = self.run_mut(host).startup.at_boot.take() else {
             return;
         };
         let (living, history) = (self.living(), &self.history);
@@ -72,9 +68,7 @@ impl World {
                 })
             };
             let (holders, most) = (voters.iter().filter(holds).count(), majority(voters.len()));
-            let without = voters.iter().filter(|id| *id == me || booted.contains(id) && !holds(id));
-            let own = voters.contains(me) && without.count() < most;
-            holders > 0 && holders + usize::from(own) >= most
+            holders > 0 && holders + usize::from(voters.contains(me)) >= most
         };
         let since = history.decrees.values().filter(|it| it.number >= decree);
         let voter_sets: Vec<_> =
@@ -94,16 +88,6 @@ impl World {
                 && voter_sets.iter().all(|voters| is_held_by_most(write, voters))
         });
         self.run_mut(host).startup.owed = lacked.map(|it| (it.id.origin, it.serial)).collect();
-    }
-
-    /// Whether the node is unproven, or began with no mark and has not been fresh since.
-    pub(super) fn has_just_booted(&self, host: Host) -> bool {
-        self.machines[host].run.as_ref().is_some_and(|run| {
-            let now = Now { steady: self.now() - run.started, wall: self.wall(host) };
-            !run.engine.disk_trust().is_proven()
-                || !run.startup.is_past_boot
-                    && run.engine.staleness(now).is_none_or(|it| it > now.steady)
-        })
     }
 
     /// Disks change only while their nodes are stopped, so a look at each start misses nothing.
@@ -171,9 +155,6 @@ impl World {
         let Disk { member, fleet_state, .. } = self.disk(from);
         let (member, is_proven) = (*member, sender.engine.disk_trust().is_proven());
         let holds_start = fleet_state.version(run.origin) > 0;
-        if run.startup.at_boot.is_some() && self.has_just_booted(from) {
-            self.run_mut(to).startup.at_boot.iter_mut().for_each(|it| it.booted.extend([member]));
-        }
         if holds_start {
             let vouchers = &mut self.run_mut(to).startup.vouchers;
             vouchers.takers.insert(member);

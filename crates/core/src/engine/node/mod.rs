@@ -14,6 +14,7 @@ use crate::engine::{Boot, State};
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, FleetId, MemberId, Micros, OriginId};
 use crate::overlay::Overlay;
+use crate::replica::mark::Assurance;
 use crate::replica::trust::DiskTrust;
 use crate::timeline::Timeline;
 use crate::txn::Fragment;
@@ -39,6 +40,9 @@ pub struct Node {
     /// answer. That side may be gone, or this may be all that is left of it, so neither takes the other's state.
     pub is_rival_copy: bool,
     pub reboot: Option<Reboot>,
+    /// When this run began, if only a mark vouches for a disk that has lately changed its address.
+    /// A clone can have that mark too. It is cleared once most voters have been in touch.
+    pub moved_at: Option<Micros>,
     pub clone_detector: CloneDetector,
     pub overlay: Overlay,
     /// Live peers, nearest first.
@@ -59,6 +63,8 @@ impl Node {
     pub fn new(boot: &Boot, now: Micros) -> Self {
         let Boot { member, origin, ref member_info, ref fleet_state, .. } = *boot;
         let mut rng = fastrand::Rng::with_seed(boot.seed);
+        let has_moved = fleet_state.has_moved(member)
+            || fleet_state.former_address(member, member_info.address).is_some();
         Self {
             member,
             origin,
@@ -74,6 +80,7 @@ impl Node {
             is_rival_copy: false,
             reboot: (fleet_state.has_history(member) && boot.assurance.mark().is_none())
                 .then(|| Reboot { at: now, peers: Vec::new() }),
+            moved_at: (has_moved && matches!(boot.assurance, Assurance::Mark(_))).then_some(now),
             clone_detector: CloneDetector::new(member, origin, member_info.address, fleet_state),
             overlay: Overlay::new(member_info.address, &member_info.region, rng.u64(..), now),
             nearest: Vec::new(),
@@ -106,6 +113,11 @@ impl Node {
     /// Whether its member may still be running at another address.
     pub fn may_be_clone(&self) -> bool {
         self.clone_detector.former_address().is_some()
+    }
+
+    /// Whether it has a seat, which its original may fill in a majority that is out of reach.
+    pub fn may_share_seat(&self) -> bool {
+        self.moved_at.is_some() && self.durable.voters().contains(&self.member)
     }
 
     /// Whether it must soon find out if another copy of its disk is the member.

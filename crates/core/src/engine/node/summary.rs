@@ -11,7 +11,10 @@ impl Node {
     pub fn send_summary(&mut self, to: Address, ask: Option<Purpose>, reply: Option<Reply>) {
         let is_routine = ask.or(reply.as_ref().map(|it| it.tag.purpose)) == Some(Purpose::Routine);
         let ask = ask.map(|purpose| Tag::new(self.origin, purpose));
-        let summary = self.summary(self.runs_as_member());
+        // A starting node counts any voter that says that it runs.
+        let is_for_starter = reply.as_ref().is_some_and(|it| it.has_booted.is_some());
+        let summary =
+            self.summary(self.runs_as_member() && !(is_for_starter && self.may_share_seat()));
         let message = match is_routine {
             true => Message::Abridged { summary: summary.into(), ask, reply },
             false => Message::VersionVector { summary, ask, reply },

@@ -92,9 +92,9 @@ impl Starter<'_> {
         awaited.filter(|it| !self.restarts_with(it.0)).map(describe).collect()
     }
 
-    /// Whether most voters may have held a write that it still lacks. Its own disk may have been one
-    /// of those, and have lost the write. But voters that have all lost power must be able to go on
-    /// without a minority.
+    /// Whether most voters may have held a write that it still lacks. One voter that is starting may be
+    /// an image, and have lost the write. So a voter leaves out its own seat, and any other node one of
+    /// those.
     fn lacks_voters_after_boot(&self) -> bool {
         let (seats, others) = (self.node.durable.voters(), self.other_voters());
         let heard = self.reliably_heard(&others);
@@ -103,13 +103,12 @@ impl Starter<'_> {
         }
         // A sole voter has only the other members to go by.
         let count = if seats == [self.node.member] { 1 + others.len() } else { seats.len() };
-        let booted = heard.iter().filter(|id| self.has_booted(**id)).count();
-        count.saturating_sub(heard.len()) >= majority(count)
-            && booted + usize::from(seats.contains(&self.node.member)) < majority(count)
+        let doubted = !seats.contains(&self.node.member) && !heard.iter().all(|id| self.runs(*id));
+        count + usize::from(doubted) >= heard.len() + majority(count)
     }
 
-    fn has_booted(&self, id: MemberId) -> bool {
-        self.startup.gate.as_ref().is_some_and(|it| it.has_booted(id, &self.node.durable))
+    fn runs(&self, id: MemberId) -> bool {
+        self.startup.gate.as_ref().is_some_and(|it| it.is_running(id))
     }
 
     /// The members that it may have to wait for, and that have yet to answer.
@@ -119,17 +118,13 @@ impl Starter<'_> {
         if is_vouched && !startup.waits_for_voters && startup.shown_elsewhere.is_none() {
             return Vec::new();
         }
-        let awaits_start = |id| {
-            self.startup.is_moving(self.node)
-                && self.node.durable.voters().contains(&id)
-                && !gate.is_running(id)
-        };
-        let is_short = !is_vouched && self.lacks_voters_after_boot();
-        let may_boot =
-            |id| is_short && self.node.durable.voters().contains(&id) && !self.has_booted(id);
+        let needs_starts =
+            self.startup.is_moving(self.node) || !is_vouched && self.lacks_voters_after_boot();
+        let awaits_start =
+            |id| needs_starts && self.node.durable.voters().contains(&id) && !gate.is_running(id);
         let asked = self.region().into_iter().chain(self.other_voters());
         let is_silent = |id| !gate.has_heard_original(id, &self.node.durable);
-        let unheard = asked.filter(|(id, _)| is_silent(*id) || awaits_start(*id) || may_boot(*id));
+        let unheard = asked.filter(|(id, _)| is_silent(*id) || awaits_start(*id));
         let mut addresses: Vec<_> = unheard.map(|(_, member)| member.member_info.address).collect();
         addresses.sort_unstable();
         addresses.dedup();

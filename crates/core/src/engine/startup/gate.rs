@@ -198,31 +198,18 @@ impl Gate {
         self.targets.values().any(|target| target.member == member)
     }
 
-    /// The answers of a member or its stand-in, less those of disks that may be clones.
-    fn originals<'a>(
-        &'a self,
-        member: MemberId,
-        held: &'a FleetState,
-    ) -> impl Iterator<Item = &'a Target> {
-        let ids = [Some(member), held.stand_in_for(member)];
-        self.targets.iter().filter_map(move |(at, it)| {
-            let is_original =
-                || it.latest.standing == Standing::Ready || held.is_home_of(member, *at);
-            (ids.contains(&Some(it.member)) && is_original()).then_some(it)
-        })
-    }
-
+    /// Whether a member or its stand-in has answered from a disk that cannot be a clone.
     pub fn has_heard_original(&self, member: MemberId, held: &FleetState) -> bool {
-        self.originals(member, held).next().is_some()
+        let ids = [Some(member), held.stand_in_for(member)];
+        self.targets.iter().filter(|(_, it)| ids.contains(&Some(it.member))).any(|(at, it)| {
+            it.latest.standing == Standing::Ready
+                || held.is_home_of(member, *at) && !held.has_moved(it.member)
+        })
     }
 
     /// Whether a disk of the member, at any address, says that it is proven and has not booted.
     pub fn has_heard_proven(&self, member: MemberId) -> bool {
         self.targets.values().any(|it| it.member == member && it.has_booted == Some(false))
-    }
-
-    pub fn has_booted(&self, member: MemberId, held: &FleetState) -> bool {
-        self.originals(member, held).any(|it| it.has_booted == Some(true))
     }
 
     pub fn is_running(&self, member: MemberId) -> bool {

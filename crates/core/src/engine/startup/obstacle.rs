@@ -37,7 +37,7 @@ pub enum Obstacle {
     #[error("it is waiting to hear what the peers of its region hold")]
     Neighbours,
     #[error(
-        "its disk could be an old image, so it is waiting for most voters, or a member that is in touch with them, to vouch for it (silent: {}); if they are gone for good, start it once with --trust-disk", .0.join(", ")
+        "its disk could be an old image, so it is waiting for most voters, or a member that is in touch with them, to vouch for it (silent: {}); if they are gone for good, start an empty node under each one's name and address, or start it once with --trust-disk, like every voter that waits, and run `meshrow member retire LOST_VOTER --force`", .0.join(", ")
     )]
     Unvouched(Vec<String>),
     #[error(

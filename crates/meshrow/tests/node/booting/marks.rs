@@ -37,7 +37,8 @@ fn restart_alone(mounts: &str, check: impl Fn(&Process)) {
 #[ignore = "needs user namespaces"]
 fn a_mark_vouches_for_a_disk_only_from_memory_and_only_in_its_own_boot() {
     restart_alone("true", |node| node.http.await_health());
-    for mounts in ["mount --bind shm /dev/shm", "mount --bind boot_id /proc/sys/kernel/random/boot_id"]
+    for mounts in
+        ["mount --bind shm /dev/shm", "mount --bind boot_id /proc/sys/kernel/random/boot_id"]
     {
         restart_alone(mounts, |node| await_reason(&node.http, "could be an old image"));
     }

@@ -14,6 +14,11 @@ fn boots() -> Settings {
     Settings { trusts_images: false, reboots: 100, ..Settings::default() }
 }
 
+/// A bare majority of the voters answers after a boot, as it does on version 0.5.0.
+fn hasty_boots() -> Settings {
+    Settings { takes_stale_word: true, ..boots() }
+}
+
 /// The history gets the three hosts of a second region.
 fn play(others: usize, history: impl Fn(&mut World, [Host; 3]) -> Outcome) {
     play_under(&boots(), others, history);
@@ -89,7 +94,7 @@ fn start_all(world: &mut World, hosts: &[Host]) -> Outcome {
 fn restored_nodes_confirm_no_strict_write_that_the_fleet_would_strand() {
     // With two others, the restored nodes are most of the voters.
     for (others, is_cut) in [(6, true), (6, false), (2, true), (2, false)] {
-        play(others, |world, region| {
+        play_under(&if others == 2 { hasty_boots() } else { boots() }, others, |world, region| {
             let images = images_of(world, &region);
             for host in region {
                 world.commit(host, Upsert(1, 1))?;
@@ -356,7 +361,7 @@ fn a_large_region_that_is_cast_out_takes_its_snapshots_from_the_fleet() {
 
 #[test]
 fn most_voters_that_answer_from_images_before_the_rest_boot_keep_their_seats() {
-    play_with(3, &boots(), |world| {
+    play_with(3, &hasty_boots(), |world| {
         world.run(30 * SECOND)?;
         let images = images_of(world, &[0, 1]);
         world.commit(2, Upsert(1, 7))?;
@@ -374,7 +379,7 @@ fn most_voters_that_answer_from_images_before_the_rest_boot_keep_their_seats() {
 #[test]
 #[should_panic(expected = "they have lost their seats")]
 fn known_issue_most_voters_on_images_lose_their_seats_if_one_has_kept_its_mark() {
-    play_with(3, &Settings { reboots: 0, ..boots() }, |world| {
+    play_with(3, &Settings { reboots: 0, ..hasty_boots() }, |world| {
         world.commit(2, Upsert(1, 7))?;
         world.run(30 * SECOND)?;
         let images = images_of(world, &[0, 1]);
@@ -400,7 +405,7 @@ fn known_issue_most_voters_on_images_lose_their_seats_if_one_has_kept_its_mark()
 #[test]
 fn images_that_keep_their_seats_strand_their_writes_revive_no_row_and_decide_again() {
     for (size, restored) in [(3, 2), (4, 3), (5, 3), (5, 4)] {
-        play_with(size, &boots(), |world| {
+        play_with(size, &hasty_boots(), |world| {
             world.commit(0, Upsert(1, 7))?;
             world.run(30 * SECOND)?;
             let (images, sound) = (images_of(world, &Vec::from_iter(0..restored)), size - 1);
@@ -464,7 +469,7 @@ fn images_that_regain_their_history_do_not_pass_on_a_branch_that_it_leaves_out()
 /// voter holds nothing of theirs that they lack, and still refuses their snapshots.
 #[test]
 fn images_that_restart_with_all_that_they_lost_still_notice_that_their_runs_are_refused() {
-    play_with(5, &Settings { log_limit: 30, ..boots() }, |world| {
+    play_with(5, &Settings { log_limit: 30, ..hasty_boots() }, |world| {
         world.run(30 * SECOND)?;
         let images = images_of(world, &[0, 1, 2]);
         let lost =

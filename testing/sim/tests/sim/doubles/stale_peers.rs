@@ -41,19 +41,53 @@ fn boot_beside(
 }
 
 #[test]
-fn an_image_waits_beside_stale_peers_that_run_on_or_restart() {
+fn an_image_waits_beside_stale_peers_that_run_on_restart_or_boot() {
     for (size, stale) in [(3, &[1][..]), (5, &[2, 3]), (7, &[3, 4, 5]), (10, &[0, 7, 8])] {
-        for fate in [|_: &mut World, _| {}, World::kill] {
+        for fate in [|_: &mut World, _| {}, World::kill, World::reboot] {
             play(size, |world| boot_beside(world, size - 1, stale, fate));
         }
     }
 }
 
-/// They look like a fleet that has lost power, and a minority with it.
+/// The voters, and the others.
+fn by_seat(world: &World) -> (Vec<Host>, Vec<Host>) {
+    world
+        .hosts()
+        .partition(|it| world.disk(0).fleet_state.voters().contains(&world.disk(*it).member))
+}
+
+/// The `restored` go back to before a delete, which the `stale` have missed. Both lose power, and boot
+/// out of the others' reach.
+fn restore_beside(world: &mut World, restored: &[Host], stale: &[Host]) -> Outcome {
+    let images: Vec<_> = restored.iter().map(|it| (*it, world.disk(*it).clone())).collect();
+    let cut = world.isolate(stale);
+    assert!(world.commit_strict(restored[0], Delete(1, 7))?);
+    images
+        .into_iter()
+        .for_each(|(host, image)| _ = world.restore(host, image, Restore::Undetected));
+    let side = [restored, stale].concat();
+    side.iter().for_each(|it| world.reboot(*it));
+    world.isolate(&side);
+    world.network.heal(cut);
+    side.iter().for_each(|it| world.boot(*it));
+    world.run(20 * SECOND)?;
+    assert!(!side.iter().any(|it| world.answers(*it)), "it shows a deleted row");
+    Ok(())
+}
+
+#[test]
+fn images_that_do_not_vote_do_not_count_the_seat_of_a_voter_that_is_restored_with_them() {
+    play(10, |world| {
+        let (voters, others) = by_seat(world);
+        restore_beside(world, &[&others, &voters[..1]].concat(), &voters[4..])
+    });
+}
+
+/// They look like a fleet that has lost power, and two voters with it.
 #[test]
 #[should_panic(expected = "it shows a deleted row")]
-fn known_issue_an_image_shows_old_rows_if_most_voters_are_as_old_and_boot_with_it() {
-    play(5, |world| boot_beside(world, 4, &[2, 3], World::reboot));
+fn known_issue_images_of_two_voters_of_seven_show_old_rows_beside_three_that_are_as_old() {
+    play(7, |world| restore_beside(world, &[0, 1], &[4, 5, 6]));
 }
 
 #[test]
@@ -72,23 +106,55 @@ fn a_voter_that_boots_cut_off_takes_no_stale_clone_for_another_voter() {
     });
 }
 
-/// The clone looks like a voter whose process has restarted at a new address.
+/// The clone looks like a voter whose process has restarted at a new address. It may start twice.
 #[test]
-#[should_panic(expected = "which most voters held as it booted")]
-fn known_issue_a_booted_node_takes_a_clone_with_its_mark_for_a_voter() {
-    play(8, |world| {
-        let votes =
-            |host: &Host| world.disk(0).fleet_state.voters().contains(&world.disk(*host).member);
-        let (voters, others): (Vec<_>, Vec<_>) = world.hosts().partition(votes);
-        let (booted, clone) = (others[0], world.add_host());
-        world.clone_with_memory(voters[0], clone);
-        world.isolate(&voters[..4]);
-        assert!(world.commit_strict(voters[1], Delete(1, 7))?);
-        world.run(5 * SECOND)?;
-        world.reboot(booted);
-        [booted, clone].into_iter().for_each(|it| world.boot(it));
-        world.run(20 * SECOND)
-    });
+fn a_clone_with_its_mark_at_a_new_address_counts_neither_after_a_boot_nor_for_staleness() {
+    for its_fate in [|_: &mut World, _| {}, World::kill, World::reboot] {
+        play(8, |world| {
+            let (voters, others) = by_seat(world);
+            let (booted, clone) = (others[0], world.add_host());
+            world.clone_with_memory(voters[0], clone);
+            world.isolate(&voters[..4]);
+            assert!(world.commit_strict(voters[1], Delete(1, 7))?);
+            world.start(clone)?;
+            world.run(5 * SECOND)?;
+            its_fate(world, clone);
+            world.reboot(booted);
+            [booted, clone].into_iter().for_each(|it| world.boot(it));
+            world.run(20 * SECOND)?;
+            assert!(!world.answers(booted), "it shows a deleted row");
+            assert!(world.staleness(voters[6]).is_none_or(|it| it > 20 * SECOND));
+            world.destroy(clone);
+            Ok(())
+        });
+    }
+}
+
+/// The absent member holds back the seal that would forget the moves.
+#[test]
+fn voters_that_restart_at_new_addresses_count_again_once_most_voters_know_that() {
+    for is_at_once in [false, true] {
+        play(9, |world| {
+            let (voters, others) = by_seat(world);
+            world.kill(others[0]);
+            let mut moved = Vec::new();
+            for &host in &voters {
+                let to = world.add_host();
+                world.kill(host);
+                world.renumber(host, to);
+                world.boot(to);
+                world.run(if is_at_once { 0 } else { 10 * SECOND })?;
+                moved.push(to);
+            }
+            world.run(20 * SECOND)?;
+            moved[..3].iter().for_each(|it| world.kill(*it));
+            world.reboot(others[1]);
+            world.start(others[1])?;
+            world.run(5 * SECOND)?;
+            assert!(world.staleness(others[1]).is_some_and(|it| it < 3 * SECOND));
+            Ok(())
+        });
+    }
 }
 
 /// Its mark shows that it lacks something, and the clone stands for the one voter that has that.
@@ -110,17 +176,17 @@ fn a_rolled_back_disk_does_not_give_up_what_it_lost_on_a_clones_word() {
 }
 
 #[test]
-fn a_bare_majority_with_a_moved_voter_serves_after_a_power_cut_once_that_one_is_trusted() {
-    for size in [3, 7] {
+fn just_enough_voters_of_which_one_has_moved_serve_after_a_power_cut_once_that_one_is_trusted() {
+    for (size, back) in [(5, 4), (7, 5)] {
         play(size, |world| {
             world.hosts().for_each(|host| world.reboot(host));
             let moved = world.relocate(0);
-            (1..=size / 2).chain([moved]).for_each(|host| world.boot(host));
+            (1..back).chain([moved]).for_each(|host| world.boot(host));
             world.run(10 * SECOND)?;
             assert!(world.hosts().all(|host| !world.answers(host)), "it may be a clone");
             world.trust(moved);
             world.run(15 * SECOND)?;
-            assert!((1..=size / 2).chain([moved]).all(|host| world.answers(host)));
+            assert!((1..back).chain([moved]).all(|host| world.answers(host)));
             Ok(())
         });
     }
@@ -129,19 +195,19 @@ fn a_bare_majority_with_a_moved_voter_serves_after_a_power_cut_once_that_one_is_
 /// The simulator once took the clone for its voter, and so the write for one that most voters held.
 #[test]
 fn voters_that_lose_power_go_on_without_a_write_that_only_a_minority_and_a_clone_hold() {
-    play(3, |world| {
+    play(5, |world| {
         let (image, clone) = (world.disk(1).clone(), world.add_host());
-        world.isolate(&[1, 2]);
+        world.isolate(&[1, 2, 3, 4]);
         world.commit(0, Upsert(1, 8))?;
         world.restore(clone, image, Restore::Undetected);
         world.boot(clone);
         world.run(10 * SECOND)?;
         assert_eq!(world.holders(8), [0, clone]);
-        for host in [1, 2] {
+        for host in 1..5 {
             world.reboot(host);
             world.boot(host);
         }
-        world.just_until(|world| world.answers(1) && world.answers(2))?;
+        world.just_until(|world| (1..5).all(|it| world.answers(it)))?;
         world.destroy(clone);
         Ok(())
     });
@@ -150,12 +216,13 @@ fn voters_that_lose_power_go_on_without_a_write_that_only_a_minority_and_a_clone
 /// The second clone takes the id that the first has got, and the simulator once took it for that voter.
 #[test]
 fn a_clone_that_follows_another_clones_move_counts_as_no_holder_either() {
-    play(3, |world| {
+    play(5, |world| {
         let (image, moved, clone) = (world.disk(1).clone(), world.relocate(1), world.add_host());
+        let side = [2, 3, 4, moved];
         world.boot(moved);
         world.just_until(|world| world.disk(moved).member != image.member)?;
         world.run(SECOND / 10)?;
-        world.isolate(&[2, moved]);
+        world.isolate(&side);
         world.start(moved)?;
         world.commit(0, Upsert(1, 8))?;
         world.restore(clone, image, Restore::Undetected);
@@ -163,11 +230,11 @@ fn a_clone_that_follows_another_clones_move_counts_as_no_holder_either() {
         world.run(10 * SECOND)?;
         assert_eq!(world.disk(clone).member, world.disk(moved).member);
         assert_eq!(world.holders(8), [0, clone]);
-        for host in [2, moved] {
+        for host in side {
             world.reboot(host);
             world.boot(host);
         }
-        world.just_until(|world| world.answers(2) && world.answers(moved))?;
+        world.just_until(|world| side.iter().all(|it| world.answers(*it)))?;
         world.destroy(clone);
         Ok(())
     });
@@ -205,14 +272,11 @@ fn a_booted_node_that_reaches_one_peer_which_is_in_touch_with_the_voters_catches
 }
 
 #[test]
-fn a_fleet_serves_after_a_power_cut_without_any_minority_of_its_voters() {
-    for (size, lost) in [(3, 1), (4, 1), (5, 2), (7, 3), (12, 3)] {
+fn a_fleet_serves_after_a_power_cut_once_a_majority_of_its_voters_and_one_more_are_back() {
+    for (size, lost) in [(3, 0), (4, 1), (5, 1), (7, 2), (12, 2)] {
         for (gap, trusts_first) in [(0, false), (20 * SECOND, false), (0, true)] {
             play(size, |world| {
-                let votes = |it: &Host| {
-                    world.disk(0).fleet_state.voters().contains(&world.disk(*it).member)
-                };
-                let lost: Vec<_> = world.hosts().filter(votes).take(lost).collect();
+                let lost = &by_seat(world).0[..lost];
                 let rest: Vec<_> = world.hosts().filter(|it| !lost.contains(it)).collect();
                 world.hosts().for_each(|host| world.reboot(host));
                 world.machines[rest[0]].is_trusted = trusts_first;

@@ -45,7 +45,7 @@ fn trust(world: &World, host: Host) -> DiskTrust {
 
 #[test]
 fn a_fleet_serves_after_a_power_cut_from_which_one_voter_does_not_return() {
-    for size in [3, 7, 12] {
+    for size in [4, 7, 12] {
         play(size, |world| {
             cut_power(world);
             let (rest, booted) = (Vec::from_iter(1..size), world.now());

@@ -50,6 +50,7 @@ struct Said {
     asked_at: Micros,
     decree: (u64, u64),
     stale: Option<Micros>,
+    may_share_seat: bool,
 }
 
 impl Freshness {
@@ -88,12 +89,16 @@ impl Freshness {
             return None;
         }
         let held_at = |id: &MemberId| match *id == me.id {
-            true => me.is_witness.then_some(time),
-            false => self.reached.get(id).map(|said| said.asked_at),
+            true => me.is_witness.then_some((time, me.may_share_seat)),
+            false => self.reached.get(id).map(|said| (said.asked_at, said.may_share_seat)),
         };
+        let seats = fleet_state.voters().len();
         let mut times: Vec<_> = fleet_state.voters().iter().filter_map(held_at).collect();
         times.sort_unstable();
-        times.into_iter().rev().nth(fleet_state.voters().len() / 2)
+        // A voter that may be a clone counts only beside all the others.
+        let by_all = times.first().filter(|_| times.len() == seats);
+        let by_most = times.iter().rev().filter(|(_, may_share)| !may_share).nth(seats / 2);
+        by_all.max(by_most).map(|(time, _)| *time)
     }
 
     /// The voters that force unseated, and that have not shown that they know it. They may only be
@@ -115,6 +120,7 @@ struct Me {
     /// Also false while it may be a clone, whose original holds more, or an image, which may have
     /// forgotten such a change.
     is_witness: bool,
+    may_share_seat: bool,
 }
 
 impl Freshness {
@@ -131,7 +137,7 @@ impl Freshness {
 
     pub fn tick(&mut self, node: &mut Node, consensus: &Consensus, now: Now) {
         self.look(now, as_witness(node, consensus), &node.durable);
-        self.review_reboot(node, now);
+        self.review_start(node, consensus, now);
         if now.steady < self.ask_at {
             return;
         }
@@ -173,6 +179,7 @@ impl Freshness {
                 decree: (node.durable.decree_number(), node.durable.latest_digest()),
                 stale: self.staleness(node, consensus, now),
                 time: PeerTime { run: node.origin.0 as u32, steady: now.steady },
+                may_share_seat: node.may_share_seat(),
             })
         })
     }
@@ -185,7 +192,9 @@ impl Freshness {
         peer: MemberId,
         answer: Answer,
     ) {
-        let Answer { question: Question { run, asked_at }, position, decree, stale, time } = answer;
+        let Answer { question: Question { run, asked_at }, position, decree, stale, time, .. } =
+            answer;
+        let may_share_seat = answer.may_share_seat;
         let (me, freshness) = (as_witness(node, consensus), self);
         let heard_at = freshness.clock.read(now);
         if run != node.origin.0 as u32 || asked_at > heard_at || node.durable.member(peer).is_none()
@@ -205,16 +214,23 @@ impl Freshness {
             let gap = |at: &usize| answers[at + 1].0.asked_at.abs_diff(answers[at - 1].0.asked_at);
             (1..MAX_AHEAD - 1).min_by_key(gap).and_then(|at| answers.remove(at));
         }
-        answers.push_back((Said { asked_at, decree, stale }, Awaited::new(position.into())));
+        answers.push_back((
+            Said { asked_at, decree, stale, may_share_seat },
+            Awaited::new(position.into()),
+        ));
         freshness.look(now, me, &node.durable);
         if node.reboot.is_some() {
             freshness.look_at = Some(now.steady);
         }
     }
 
-    fn review_reboot(&self, node: &mut Node, now: Now) {
+    fn review_start(&self, node: &mut Node, consensus: &Consensus, now: Now) {
         let stale = self.fresh_at.map(|at| self.clock.at(now).saturating_sub(at));
-        node.reboot.take_if(|it| stale.is_some_and(|stale| stale <= now.steady - it.at));
+        let is_fresh_since = |at| stale.is_some_and(|stale| stale <= now.steady - at);
+        node.reboot.take_if(|it| is_fresh_since(it.at));
+        // A voter recovers its votes only from those that know its address.
+        let is_known = consensus.recovered() || !node.may_share_seat();
+        node.moved_at.take_if(|at| is_known && is_fresh_since(*at));
     }
 }
 
@@ -222,5 +238,5 @@ fn as_witness(node: &Node, consensus: &Consensus) -> Me {
     let is_witness = !consensus.may_change_voters(&node.durable)
         && !node.may_be_clone()
         && node.trust.is_proven();
-    Me { id: node.member, is_witness }
+    Me { id: node.member, is_witness, may_share_seat: node.may_share_seat() }
 }

@@ -19,6 +19,7 @@ These shape everything else, so start here.
 | One client's flood delays everyone | [Share the writer by cost, and slow the heaviest clients](fair-by-cost.md) | Bulk work yields to small writes |
 | Replaying hours of changes takes too long | [Send each changed row once, and merge it](reunions.md) | Both nodes spend much CPU for some seconds |
 | A disk that was rolled back looks intact | [After a boot, answer only once peers have vouched](starting.md) | A machine that boots in a cut-off region must wait |
+| One image among stale voters looks like a power cut | [Leave one starting voter out of the count](one-more-voter.md) | After a power cut, one more voter must return |
 | A key that a node does not know may have run on a disk that is gone | [Run it only if it is younger than the node's memory](key-memory.md) | A replaced disk refuses keys without a time for a day |
 | Two nodes can list one stranded write | [Name it in its replay, and keep that in the fleet state](replay-record.md) | Not even force passes an absent member |
 | PostgreSQL and SQLite read the same SQL differently | [Translate each statement, or refuse it](one-translator.md) | Only a part of PostgreSQL's dialect works |

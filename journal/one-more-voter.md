@@ -60,4 +60,9 @@ The simulator's check after a boot lost its own exception, and so is stricter.
 
 ## New seeds
 
-SWEEP
+The first 1,000 new seeds had two failures, both inside the model:
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 7160000046 | A moved voter's successor answered without two writes of a retired member, which only a voter that was still starting held. The gate leaves those for later on purpose, since that voter may be waiting for this one | The check for new members lacks the exception that the check after a boot has. It is unchanged |
+| 9160000013 | [A sole voter and its only other member wait for each other](bugs/sole_voter_waits_for_moved_member.md). 0.5.0 fails it too | Open |

@@ -15,5 +15,4 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Delay | While the sides of a partition merged on a starved machine, acknowledgements took 1.1 to 2.0 s at p99. At commit 1135f295 they took 0.3 to 1.1 s. The throttle changed in between, and is the suspect. | [timelines](../catch-up-timelines.md#old-against-new) |
 | Waste | 13 of 900 nodes took a snapshot during a retry loop, though they had never been away. | [bad hour](../bad-hour-again.md#no-stampede) |
 | Delay | Beside two slow writes, a PostgreSQL block with a slow statement took 0.5 to 0.6 s to commit, and 0.05 to 0.18 s before it reused its effects. It seems to wait for one of them to end. | [running once](../running-once.md) |
-| Wrong answer | A write that a fork's losing side made 3 s before the heal reached the kept side. That is not traced. | |
 | Hang | After a flood, a node whose storage recovered behind a one-way link got no new rows until the heal. | [one-way links](lost_push_on_one_way_link_stalls_origin.md) |

@@ -180,7 +180,9 @@ impl Consumer {
         let (node, mut has_moved) = (self.node.clone(), false);
         loop {
             let committed = node.0.disk.next_commit();
-            let goal = node.goal_of(&self.cursor)?.map_err(End::Gap)?;
+            let (goal, audience) = (node.goal_of(&self.cursor)?, &self.audience);
+            node.check_served(|name| audience.follows(name)).await?;
+            let goal = goal.map_err(End::Gap)?;
             has_moved |= !goal.wants.is_empty();
             let is_reached = goal.wants.is_empty() || self.send_some_of(&goal).await?;
             if is_reached {

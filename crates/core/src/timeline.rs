@@ -11,6 +11,17 @@ use crate::ids::{Micros, SECOND};
 /// Two clocks that are both taken as right can differ by this much.
 pub const AGREEMENT: Micros = SECOND;
 
+/// What a node refuses while it cannot tell the time of day.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubt {
+    #[default]
+    None,
+    /// Its clock has leapt, and no peer confirms that. SQL cannot read the time.
+    Leapt,
+    /// It may have been switched off for days, or its clock is that wrong. Nor can it stamp a write.
+    Lost,
+}
+
 /// The default one reads the steady clock as the time of day.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Timeline {
@@ -20,6 +31,7 @@ pub struct Timeline {
     pub level_at: Micros,
     /// How far the time of day has leapt ahead since peers last confirmed it.
     pub leap: Micros,
+    pub doubt: Doubt,
 }
 
 impl Timeline {

@@ -23,6 +23,9 @@ impl From<rusqlite::Error> for Stop {
             Some(ErrorCode::OperationInterrupted) => Self::OverBudget,
             Some(ErrorCode::TooBig) => Self::TooLong(ApiError::new(Code::BadSql, error)),
             _ if let Some(error) = budget::too_long(&error.to_string()) => Self::TooLong(error),
+            _ if error.to_string() == meshrow_values::clock::UNKNOWN => {
+                Self::Failed(meshrow_store::unknown_time())
+            }
             Some(ErrorCode::Unknown | ErrorCode::TypeMismatch) | None => {
                 Self::Failed(ApiError::new(Code::BadSql, error))
             }

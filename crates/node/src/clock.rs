@@ -1,11 +1,14 @@
 //! The node's two clocks, and what it tells operators about wrong ones.
 
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
+use std::{fs, io};
 
 use meshrow_api::words::span;
 use meshrow_core::engine::{Engine, Now};
 use meshrow_core::ids::{Micros, SECOND};
 use meshrow_core::overlay::ClockWarning;
+use meshrow_core::timeline::{Doubt, Timeline};
 use meshrow_net::Links;
 
 /// Stands for "never", and keeps sums with an `Instant` from overflowing.
@@ -36,9 +39,50 @@ impl Clock {
         Now { steady: self.steady(), wall: self.wall() }
     }
 
+    /// Makes SQL go by this timeline.
+    pub fn tell_sql(&self, timeline: Timeline, steady: Micros) {
+        let time = SystemTime::UNIX_EPOCH + Duration::from_micros(timeline.time(steady));
+        let is_known = timeline.doubt == Doubt::None;
+        meshrow_store::clock::set(is_known.then(|| (time, self.instant(steady))));
+    }
+
     /// The moment at which the steady clock shows `steady`.
     pub fn instant(&self, steady: Micros) -> Instant {
         self.started + Duration::from_micros(steady.min(FAR))
+    }
+}
+
+/// Keeps the node's doubt of its clock across restarts, as an empty file in the data directory.
+pub(crate) struct SavedDoubt {
+    dir: PathBuf,
+    pub doubt: Doubt,
+}
+
+impl SavedDoubt {
+    const FILES: [(Doubt, &str); 2] = [(Doubt::Lost, "clock-lost"), (Doubt::Leapt, "clock-leapt")];
+
+    pub fn read(dir: &Path) -> Self {
+        let found = Self::FILES.iter().find(|it| dir.join(it.1).exists());
+        Self { dir: dir.into(), doubt: found.map_or(Doubt::None, |it| it.0) }
+    }
+
+    pub fn set(&mut self, doubt: Doubt) {
+        let before = std::mem::replace(&mut self.doubt, doubt);
+        if before != doubt
+            && let Err(error) = self.write()
+        {
+            tracing::warn!(%error, "cannot note whether the clock is in doubt");
+        }
+    }
+
+    fn write(&self) -> io::Result<()> {
+        let paths = Self::FILES.map(|(doubt, name)| (doubt == self.doubt, self.dir.join(name)));
+        paths.iter().filter(|it| it.0).try_for_each(|it| fs::write(&it.1, ""))?;
+        paths
+            .iter()
+            .filter(|it| !it.0 && it.1.exists())
+            .try_for_each(|it| fs::remove_file(&it.1))?;
+        fs::File::open(&self.dir)?.sync_all()
     }
 }
 
@@ -69,5 +113,16 @@ pub(crate) fn warnings(engine: &Engine, steady: Micros) -> Vec<String> {
             about(lead)
         ),
     };
-    engine.clocks().warnings(steady).into_iter().map(describe).collect()
+    let refused = match engine.clocks().timeline().doubt {
+        Doubt::None => None,
+        Doubt::Leapt => Some("SQL that reads the time"),
+        Doubt::Lost => Some("writes, and SQL that reads the time"),
+    };
+    let refusal = refused.map(|what| {
+        format!(
+            "the node cannot believe its clock, so it refuses {what}. Let it reach a peer, set the \
+             clock, or start it once with --trust-clock"
+        )
+    });
+    engine.clocks().warnings(steady).into_iter().map(describe).chain(refusal).collect()
 }

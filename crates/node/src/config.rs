@@ -112,6 +112,11 @@ pub struct Options {
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub trust_disk: Option<bool>,
 
+    /// This machine's clock is right at this start, though it is far from the last time that the node knew and no peer confirms it
+    #[arg(long, env = "MESHROW_TRUST_CLOCK", value_name = "BOOL", value_parser = BoolishValueParser::new())]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    pub trust_clock: Option<bool>,
+
     /// Write peers' rows straight into the file's pages. With false they go through SQL, which is slower [default: true]
     #[arg(long, env = "MESHROW_DIRECT_APPLY", value_name = "BOOL", value_parser = BoolishValueParser::new())]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
@@ -193,6 +198,8 @@ pub struct Config {
     pub direct_apply: bool,
     /// The operator's word that the disk is no old image and no clone.
     pub trust_disk: bool,
+    /// The operator's word that the clock is right at the start.
+    pub trust_clock: bool,
     pub snapshot_budget: Budget,
     pub client_threads: usize,
     /// The memory budget, in bytes.
@@ -242,6 +249,7 @@ impl Options {
             direct_apply: self.direct_apply.or(file.direct_apply).unwrap_or(true),
             wait_for_voters: self.wait_for_voters.or(file.wait_for_voters).unwrap_or(false),
             trust_disk: self.trust_disk.or(file.trust_disk).unwrap_or(false),
+            trust_clock: self.trust_clock.or(file.trust_clock).unwrap_or(false),
             snapshot_budget: Budget {
                 total: self.snapshot_mbit.or(file.snapshot_mbit).map_or(budget.total, bytes),
                 far: self.snapshot_wan_mbit.or(file.snapshot_wan_mbit).map_or(budget.far, bytes),

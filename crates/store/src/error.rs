@@ -48,6 +48,9 @@ impl Error {
             ffi::SQLITE_CONSTRAINT | ffi::SQLITE_MISMATCH => {
                 Self::client(Code::Constraint, message)
             }
+            ffi::SQLITE_ERROR if message == meshrow_values::clock::UNKNOWN => {
+                Self::Client(unknown_time())
+            }
             ffi::SQLITE_ERROR | ffi::SQLITE_RANGE => Self::client(Code::BadSql, message),
             ffi::SQLITE_AUTH => Self::client(Code::Forbidden, message),
             ffi::SQLITE_INTERRUPT => Self::client(Code::Timeout, message),
@@ -96,6 +99,13 @@ impl Error {
             other => Self::Storage(other.to_string()),
         }
     }
+}
+
+/// The error for a statement that reads the time while the node cannot tell it.
+pub fn unknown_time() -> ApiError {
+    let message = "this node cannot believe its clock, so SQL cannot read the time until a peer \
+        confirms it, or the node is started with --trust-clock";
+    ApiError::new(Code::NotReady, message)
 }
 
 impl From<rusqlite::Error> for Error {

@@ -52,7 +52,7 @@ pub use durable::{
     Publication, Rescued, Usage, consolidate, disconnect_orphans, disconnect_readers,
     has_lost_name, is_hidden, repair, replace_spare_pages, rescue, unseal,
 };
-pub use error::{Error, Result};
+pub use error::{Error, Result, unknown_time};
 pub use file::copy::WriteBehind;
 pub use file::staged::{Arrived, StagedFile};
 pub use file::{keep_temporary_files_in, open_to_read, open_to_salvage, read_meta};

@@ -1,8 +1,10 @@
-//! The one time that a transaction has, however its statements ask for it.
+//! The one time that a transaction has, however its statements ask for it. That is the time which the
+//! node goes by, and it may differ from the machine's.
 
 use std::cell::Cell;
 use std::marker::PhantomData;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::sync::RwLock;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::ValueRef;
@@ -13,6 +15,44 @@ use crate::time::{print, shifted, stored_time, timestamp_of};
 /// `pg_clock(places, time, modifier…)` is SQLite's `datetime(time, modifier…)`, but for the time `'now'`
 /// it keeps that many places of the second, and gives a timestamp's stored form.
 pub const FUNCTION: &str = "pg_clock";
+
+/// The error of SQL that asks for the time while the node cannot tell it. SQLite gives the same.
+pub const UNKNOWN: &str = "the time is unknown";
+/// The machine's clock serves while it is this close to the node's, whose corrections make it waver.
+const CLOSE: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy)]
+enum Source {
+    Machine,
+    /// The node's time at some moment.
+    Node(SystemTime, Instant),
+    Unknown,
+}
+
+static SOURCE: RwLock<Source> = RwLock::new(Source::Machine);
+
+/// Tells the whole process what time it was at some moment, or that this is unknown.
+pub fn set(known: Option<(SystemTime, Instant)>) {
+    let source = known.map_or(Source::Unknown, |(time, at)| Source::Node(time, at));
+    *SOURCE.write().expect("nothing panics under this lock") = source;
+}
+
+/// The time for a transaction that begins now. It is not [known](is_known) if the node cannot tell it.
+pub fn time() -> SystemTime {
+    let machine = SystemTime::now();
+    match *SOURCE.read().expect("nothing panics under this lock") {
+        Source::Machine => machine,
+        Source::Node(then, at) => {
+            let node = then + at.elapsed();
+            if (node - CLOSE..node + CLOSE).contains(&machine) { machine } else { node }
+        }
+        Source::Unknown => UNIX_EPOCH,
+    }
+}
+
+pub fn is_known(time: SystemTime) -> bool {
+    time > UNIX_EPOCH
+}
 
 #[derive(Clone, Copy)]
 enum State {
@@ -64,10 +104,10 @@ pub fn readings() -> u64 {
 pub fn now() -> SystemTime {
     READINGS.with(|readings| readings.update(|count| count + 1));
     match STATE.get() {
-        State::Running => SystemTime::now(),
+        State::Running => time(),
         State::Stopped(time) => time,
         State::StopsWhenRead => {
-            let time = SystemTime::now();
+            let time = time();
             STATE.set(State::Stopped(time));
             time
         }
@@ -95,7 +135,9 @@ fn read(call: &Context) -> rusqlite::Result<Option<String>> {
     if !arguments[0].as_str().is_ok_and(|time| time.eq_ignore_ascii_case("now")) {
         return datetime(&arguments);
     }
-    let since = now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let unknown = || rusqlite::Error::UserFunctionError(UNKNOWN.into());
+    let now = Some(now()).filter(|it| is_known(*it)).ok_or_else(unknown)?;
+    let since = now.duration_since(UNIX_EPOCH).unwrap_or_default();
     let unit = 10_u32.pow(6 - call.get::<u32>(0)?.min(6));
     let is_whole = arguments.iter().any(|it| it.as_str().is_ok_and(drops_fraction));
     let micros = if is_whole { 0 } else { since.subsec_micros() / unit * unit };

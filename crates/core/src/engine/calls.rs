@@ -7,6 +7,7 @@ use crate::fleet_state::FleetState;
 use crate::ids::{Address, FleetId, MemberId, Micros, OriginId};
 use crate::overlay::Clocks;
 use crate::replica::trust::DiskTrust;
+use crate::timeline::Doubt;
 use crate::token::Token;
 use crate::writer::Backlog;
 
@@ -117,6 +118,19 @@ impl Engine {
     /// Tells a new engine whom the last one knew to be dead. They stay so until they answer.
     pub fn recall_dead(&mut self, dead: BTreeSet<MemberId>) {
         self.liveness.recall(dead);
+    }
+
+    /// Takes an operator's word that the machine's clock is right.
+    pub fn trust_clock(&mut self, now: Micros) {
+        self.node.overlay.clocks_mut().trust_own();
+        self.node.set_clock(now);
+    }
+
+    /// Gives a new engine the doubt that the last one's timeline had. A host must save that before it
+    /// carries out any later action.
+    pub fn recall_doubt(&mut self, now: Micros, doubt: Doubt) {
+        self.node.overlay.clocks_mut().recall_doubt(doubt);
+        self.node.set_clock(now);
     }
 
     /// The members that are known to run on the other side of a fork.

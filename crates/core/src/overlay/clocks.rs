@@ -8,13 +8,15 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Address, MILLI, Micros, SECOND};
-use crate::timeline::{AGREEMENT, Timeline};
+use crate::timeline::{AGREEMENT, Doubt, Timeline};
 
 /// A wall clock that moves this far at once has jumped, and one this far from its peers' is wrong.
 const TOLERANCE: u64 = AGREEMENT / 2;
 /// Unless a peer confirms the wall clock, it is followed only this far from the last known time.
 /// That is more than any time zone, and than most machines stay switched off.
 pub const JUMP_LIMIT: Micros = 48 * 3600 * SECOND;
+/// Until a peer confirms a longer leap, stamps may follow it, but SQL is not told the time.
+const SMALL_LEAP: Micros = 60 * SECOND;
 /// A jump is followed once peers have judged it, or have been silent for this long.
 const QUARANTINE: Micros = 3 * SECOND;
 const SAMPLE_LIFE: Micros = 120 * SECOND;
@@ -66,6 +68,13 @@ pub struct Clocks {
     confirmed: Option<i64>,
     /// The newest time that the node held at its start, and how long at least it had held that.
     downtime: (Micros, Micros),
+    /// The offset that was last proven, and how much later the time may be. Unlike `last_known`, no
+    /// stamp moves it, since a wrong clock makes stamps too.
+    proven: Option<(i64, Micros)>,
+    /// The node knows how long it was down, or has since had a clock that it could believe.
+    has_bearings: bool,
+    /// What the last run doubted. Only proof ends that.
+    old_doubt: Doubt,
     /// When stamps last leapt ahead.
     leapt_at: Micros,
     timeline: Timeline,
@@ -154,6 +163,23 @@ impl Clocks {
     /// Says how long the process was down, as far as a clock that nobody sets can tell.
     pub fn note_downtime(&mut self, newest: Micros, downtime: Micros) {
         self.downtime = (newest, downtime);
+        self.has_bearings = true;
+    }
+
+    /// Goes on with the doubt of the last run, whose stamps then prove nothing.
+    pub fn recall_doubt(&mut self, doubt: Doubt) {
+        self.old_doubt = doubt;
+    }
+
+    /// Takes an operator's word that the machine's clock is right.
+    pub fn trust_own(&mut self) {
+        self.prove(self.own);
+    }
+
+    fn prove(&mut self, offset: i64) -> i64 {
+        self.proven = Some((offset, SMALL_LEAP));
+        (self.has_bearings, self.old_doubt) = (true, Doubt::None);
+        *self.last_known.insert(offset)
     }
 
     /// Takes in the `newest` time that the node holds, the level that its fleet has recorded, and
@@ -161,13 +187,16 @@ impl Clocks {
     pub fn follow(&mut self, now: Micros, (newest, level_at): (Micros, Micros), has_peers: bool) {
         // The newest stamp was made at a time of day between these two.
         let earliest = newest.saturating_sub(level_at.saturating_sub(newest));
-        let since = if self.downtime.0 == newest { self.downtime.1 } else { 0 };
-        let offset = |time: Micros| time.saturating_add(since).wrapping_sub(now) as i64;
+        let since = (self.downtime.0 == newest).then_some(self.downtime.1);
+        let offset =
+            |time: Micros| time.saturating_add(since.unwrap_or(0)).wrapping_sub(now) as i64;
         let [earliest, latest] = [earliest, newest].map(offset);
         if !has_peers {
-            self.last_known = None;
+            (self.last_known, self.proven, self.has_bearings) = (None, None, true);
         } else if self.error.is_none() {
-            self.last_known = self.last_known.max(Some(self.own.min(latest).max(earliest)));
+            let known = self.own.min(latest).max(earliest);
+            self.last_known = self.last_known.max(Some(known));
+            self.proven.get_or_insert((known, since.map_or(JUMP_LIMIT, |_| SMALL_LEAP)));
         }
         self.judge(now);
         self.move_stamps(now, |timeline| timeline.overtake(newest, now));
@@ -197,7 +226,7 @@ impl Clocks {
 
     fn choose(&mut self, now: Micros) {
         let offset = match (self.error, self.last_known) {
-            (Some(error), _) => *self.last_known.insert(self.own.saturating_sub(error)),
+            (Some(error), _) => self.prove(self.own.saturating_sub(error)),
             (None, _) if now < self.quarantine_until => self.timeline.offset,
             (None, None) => self.own,
             (None, Some(known)) => {
@@ -206,7 +235,9 @@ impl Clocks {
                 let is_slow = |offset: &i64| offset.saturating_add_unsigned(AGREEMENT) < known;
                 let clocks = self.sorted.iter().copied().chain([self.own]);
                 let best = clocks.filter(|offset| !is_slow(offset)).min().unwrap_or(self.own);
-                if best.abs_diff(known) <= JUMP_LIMIT { best } else { known }
+                let is_believable = best.abs_diff(known) <= JUMP_LIMIT;
+                self.has_bearings |= is_believable;
+                if is_believable { best } else { known }
             }
         };
         if offset.abs_diff(self.timeline.offset) > TOLERANCE {
@@ -219,6 +250,15 @@ impl Clocks {
         let leap = self.confirmed.map_or(0, |it| offset.saturating_sub(it).max(0).unsigned_abs());
         self.timeline.leap = if leap > TOLERANCE { leap } else { 0 };
         self.timeline.offset = offset;
+        self.timeline.doubt = self.proven.map_or(Doubt::None, |(proven, slack)| {
+            let most = if offset > proven { slack } else { SMALL_LEAP };
+            match offset.abs_diff(proven) {
+                _ if !self.has_bearings => Doubt::Lost,
+                leap if leap > most => Doubt::Leapt,
+                _ => Doubt::None,
+            }
+            .max(self.old_doubt)
+        });
     }
 
     /// This clock minus the median of all, its own included, once two peers' are known. Of two

@@ -23,6 +23,7 @@
 //! - `refused`: The id of each table that the audit has made the node refuse, with the reason and
 //!   the key of a row that differs, in postcard, then a CRC-32. A file that fails that check stands
 //!   for every table.
+//! - `clock-leapt`, `clock-lost`: Empty. One is there while the node cannot believe its clock.
 //! - `restoring`: JSON: the stage that an unfinished restore has reached.
 //! - `stranded.db`: SQLite. Table `effects` has a row for each stranded row change: its stamp, the
 //!   change as SQL, the encoded effect, and the CRC-32 of stamp and effect. Table `basis_of` gives

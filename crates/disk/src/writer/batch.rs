@@ -9,6 +9,7 @@ use meshrow_core::control::Control;
 use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, OriginId};
+use meshrow_core::timeline::Doubt;
 use meshrow_core::txn::Txn;
 use meshrow_core::writer::{Committed, Failed, Schedule, Storage, run_batch};
 use meshrow_history::Entry;
@@ -335,6 +336,11 @@ impl<'a> Batch<'a> {
                 "this node started again, and lacks what `after` names; nothing was written";
             return Ok(Done::Refused(ApiError::new(Code::NotReady, error)));
         };
+        if self.shared.timeline.lock().doubt == Doubt::Lost {
+            let error = "this node has started with a clock that it cannot believe, so it takes no \
+                writes until a peer confirms the time, or it is started with --trust-clock";
+            return Ok(Done::Refused(ApiError::new(Code::NotReady, error)));
+        }
         let stamp = match self.author.next_stamp(fleet_state, self.shared.wall()) {
             Ok(stamp) => stamp,
             Err(error) => return Ok(Done::Refused(ApiError::new(Code::NotReady, error))),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use serde_json::json;
 
-use crate::harness::{Http, TestFleet, eventually};
+use crate::harness::{Http, TestFleet, eventually, numbers};
 use crate::joining::{await_warning, mark_of};
 
 const HOUR_MS: i64 = 3_600_000;
@@ -80,21 +80,29 @@ fn stamps_that_a_cut_off_node_took_an_hour_ahead_still_order_edits_and_measure_l
     assert_time_is_kept(&fleet);
 }
 
+/// Boots the last node of three, which is cut off and has this clock.
+fn boot_cut_off(fleet: &TestFleet, ahead_ms: i64) {
+    let mark = mark_of(&fleet.n(2));
+    fleet.partition("n2").and_then(|_| fleet.kill("n2")).unwrap();
+    std::fs::remove_file(mark).unwrap();
+    fleet.skew("n2", ahead_ms).and_then(|_| fleet.start("n2")).unwrap();
+    fleet.n(2).await_health();
+}
+
 #[test]
 fn history_outlasts_a_cut_off_node_that_boots_days_ahead() {
     for (hours, is_believed) in [(30, true), (30 * 24, false)] {
         let fleet = TestFleet::up_with(3, 1, &["--trust-disk"]);
-        let (node, mark) = (fleet.n(0), mark_of(&fleet.n(2)));
+        let node = fleet.n(0);
         node.write("INSERT INTO items VALUES (1, 'first')").ok();
         let delete = node.write("DELETE FROM items").token();
         fleet.converge();
-        fleet.partition("n2").and_then(|_| fleet.kill("n2")).unwrap();
-        std::fs::remove_file(mark).unwrap();
-        fleet.skew("n2", hours * HOUR_MS).and_then(|_| fleet.start("n2")).unwrap();
-        fleet.n(2).await_health();
-        let token = fleet.n(2).write("INSERT INTO items VALUES (2, 2)").token();
+        boot_cut_off(&fleet, hours * HOUR_MS);
+        let write = || fleet.n(2).write("REPLACE INTO items VALUES (2, 2)");
+        assert_eq!(write().status == 200, is_believed);
         fleet.skew("n2", 0).and_then(|_| fleet.heal()).unwrap();
-        node.rows_after(&token, VALUE);
+        eventually("it writes", || write().status == 200);
+        node.rows_after(&write().token(), VALUE);
         assert_eq!(lead(&node) > 24 * 3600, is_believed);
         for path in ["/v1/history", "/v1/history?since=1h"] {
             assert!(node.get(path).body.contains(&delete), "{path} lacks the delete");
@@ -102,6 +110,89 @@ fn history_outlasts_a_cut_off_node_that_boots_days_ahead() {
         eventually("it is undone", || node.post(&format!("/v1/undo/{delete}"), "").status == 200);
         assert_eq!(node.rows(VALUE), json!([["first"]]));
     }
+}
+
+#[test]
+fn a_boot_with_an_unbelievable_clock_refuses_writes_unless_the_operator_trusts_it() {
+    for is_trusted in [false, true] {
+        let trust = format!("--trust-clock={is_trusted}");
+        let fleet = TestFleet::up_with(3, 1, &["--trust-disk", &trust]);
+        fleet.n(0).write("INSERT INTO items VALUES (1, 'first')").ok();
+        fleet.converge();
+        boot_cut_off(&fleet, 72 * HOUR_MS);
+        let node = fleet.n(2);
+        assert_eq!(node.rows(VALUE), json!([["first"]]));
+        if is_trusted {
+            assert!(lead(&node) > 71 * 3600 && sql_lead(&node) > 71 * 3600);
+            continue;
+        }
+        await_warning(&node, "refuses writes");
+        node.write("DELETE FROM items").refused(503, "not_ready", "--trust-clock");
+        node.query("", "SELECT unixepoch()").refused(503, "not_ready", "--trust-clock");
+        fleet.heal().unwrap();
+        eventually("it writes", || node.write("DELETE FROM items").status == 200);
+        assert!(lead(&node).abs() < 60 && sql_lead(&node).abs() < 60);
+    }
+}
+
+/// How many seconds the time that this node gives to SQL is ahead of the real time.
+fn sql_lead(node: &Http) -> i64 {
+    let time = node.rows("SELECT unixepoch()")[0][0].as_i64().unwrap();
+    time - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64
+}
+
+#[test]
+fn sql_goes_by_the_fleets_time_and_is_refused_after_a_leap_that_no_peer_confirms() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, pg) = (fleet.n(2), fleet.node("n2").unwrap().pg);
+    let in_postgres = |sql| {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let (session, link) = tokio_postgres::connect(&pg, tokio_postgres::NoTls).await?;
+            tokio::spawn(link);
+            session.batch_execute(sql).await
+        })
+    };
+    node.migrate("CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ DEFAULT CURRENT_TIMESTAMP)")
+        .ok();
+    // Only n2 has the machine's clock, so that is two hours slow.
+    fleet.skew("n0,n1", 2 * HOUR_MS).unwrap();
+    eventually("n2 goes by its peers", || {
+        node.query("", "SELECT unixepoch()").status == 200 && sql_lead(&node) > 7000
+    });
+    let writes = [
+        "INSERT INTO t (k) VALUES (1)",
+        "INSERT INTO t VALUES (2, datetime('now'))",
+        &format!("{} INSERT INTO t SELECT i + 9, CURRENT_TIMESTAMP FROM n", numbers(200_000)),
+    ];
+    writes.iter().for_each(|sql| _ = node.write(sql).ok());
+    let in_session = [
+        "INSERT INTO t VALUES (3, now())",
+        "INSERT INTO t VALUES (4, now() - interval '1 second')",
+    ];
+    in_session.into_iter().for_each(|sql| in_postgres(sql).unwrap());
+    let is_recent = "SELECT count(*) FROM t WHERE abs(unixepoch(at) - unixepoch()) < 600";
+    assert_eq!(node.rows(is_recent), json!([[200_004]]));
+
+    node.write("DELETE FROM t").ok();
+    fleet.partition("n2").and_then(|_| fleet.skew("n2", 5 * HOUR_MS)).unwrap();
+    await_warning(&node, "refuses SQL that reads the time");
+    writes.iter().for_each(|sql| _ = node.write(sql).refused(503, "not_ready", "its clock"));
+    node.post("/v1/subscriptions", json!("SELECT date('now')")).refused(
+        503,
+        "not_ready",
+        "its clock",
+    );
+    for sql in in_session {
+        let outcome = format!("{:?}", in_postgres(sql));
+        assert!(outcome.contains("its clock"), "{sql}: {outcome}");
+    }
+    node.write("INSERT INTO t VALUES (1, '2027-01-01')").ok();
+    fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
+    node.await_health();
+    node.query("", "SELECT unixepoch()").refused(503, "not_ready", "its clock");
+    fleet.heal().unwrap();
+    eventually("it knows the time", || node.query("", "SELECT unixepoch()").status == 200);
+    assert!((7000..7400).contains(&sql_lead(&node)));
 }
 
 #[test]

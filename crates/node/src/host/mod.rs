@@ -22,7 +22,7 @@ use meshrow_net::{Events, Refusal, Transport};
 pub(crate) use self::link::{Input, Link};
 use self::mail::Mailbox;
 pub(crate) use self::running::Running;
-use crate::clock::Clock;
+use crate::clock::{Clock, SavedDoubt};
 use crate::gate::Gate;
 use crate::node::Sighting;
 use crate::ticket::ByAllowList;
@@ -294,11 +294,17 @@ impl Host {
         };
         let mut engine = Engine::new(boot, self.clock.now());
         engine.recall_dead(self.node.saved_deaths());
+        let saved = SavedDoubt::read(&self.node.config().dir);
+        engine.recall_doubt(self.clock.steady(), saved.doubt);
+        if self.node.config().trust_clock {
+            engine.trust_clock(self.clock.steady());
+        }
         if let Some(rebuilding) = rebuilding {
             engine.postpone_joining(rebuilding.fleet);
         }
         (self.prefix, self.member) = (None, Some(member));
-        let running = Running::new(engine, member, origin, run, self.clock.clone());
+        let mut running = Running::new(engine, member, origin, run, (self.clock.clone(), saved));
+        running.tell_the_time(self.clock.steady());
         self.running.insert(running).is_first_run = new_member;
         self.perform_all();
     }

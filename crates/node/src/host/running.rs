@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use super::hops::Hops;
 use crate::backlogs::Backlogs;
-use crate::clock::{self, Clock};
+use crate::clock::{self, Clock, SavedDoubt};
 use crate::lag::LagMeter;
 
 /// How often callers that have gone are looked for.
@@ -34,6 +34,7 @@ pub(crate) struct Running {
     pub(super) clock: Clock,
     /// What history was last told of the time, and whether that was sure.
     told_time: Option<(Timeline, bool)>,
+    saved_doubt: SavedDoubt,
     next_clock_warning: Micros,
     /// When to look again whether the disk was old, unless that has been logged.
     next_disk_check: Option<Micros>,
@@ -51,7 +52,13 @@ pub(crate) struct Running {
 }
 
 impl Running {
-    pub fn new(engine: Engine, member: MemberId, origin: OriginId, run: Run, clock: Clock) -> Self {
+    pub fn new(
+        engine: Engine,
+        member: MemberId,
+        origin: OriginId,
+        run: Run,
+        (clock, saved_doubt): (Clock, SavedDoubt),
+    ) -> Self {
         Self {
             engine,
             member,
@@ -63,6 +70,7 @@ impl Running {
             hops: Hops::default(),
             clock,
             told_time: None,
+            saved_doubt,
             next_clock_warning: 0,
             next_disk_check: Some(0),
             next_sweep: 0,
@@ -94,7 +102,7 @@ impl Running {
     }
 
     pub(super) fn log_clock_warnings(&mut self, now: Micros) {
-        self.tell_history_the_time(now);
+        self.tell_the_time(now);
         if now >= self.next_clock_warning {
             let warnings = self.clock_warnings();
             warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
@@ -154,13 +162,15 @@ impl Running {
         }
         self.is_judge_outdated |= matches!(event, Event::Installed(_));
         self.engine.handle(now, event);
-        self.tell_history_the_time(now.steady);
+        self.tell_the_time(now.steady);
     }
 
-    fn tell_history_the_time(&mut self, now: Micros) {
+    pub(super) fn tell_the_time(&mut self, now: Micros) {
         let (timeline, is_sure) = (self.engine.clocks().timeline(), self.engine.clocks().is_sure());
         if self.told_time.replace((timeline, is_sure)) != Some((timeline, is_sure)) {
             self.run.history().set_clock(timeline.time(now), timeline.level_at, is_sure);
+            self.clock.tell_sql(timeline, now);
+            self.saved_doubt.set(timeline.doubt);
         }
     }
 }

@@ -253,7 +253,7 @@ impl Session {
             failure: Default::default(),
             has_inspected: Default::default(),
         });
-        values.extend(prepared.takes_time.then(|| meshrow_values::timestamp_of(self.time())));
+        values.extend(Self::time_for(prepared, self.time())?);
         let (asked, references) = (context.clone(), prepared.references.clone());
         let read =
             self.server.node.read_aside(self.settings.timeout, move |readers, deadline, cancel| {

@@ -104,7 +104,7 @@ impl Session {
         let targets = columns.into_iter().zip(&insert.parameters).map(target).collect();
         let data = block_in_place(|| receiver.finish(targets, &key, || self.server.node.spool()))?;
 
-        let line = Line { input: Some(data), ..self.line(&insert, Vec::new()) };
+        let line = Line { input: Some(data), ..self.line(&insert, Vec::new())? };
         let result = self.write_line(&insert, Arc::new(line), last).await?;
         Ok(result.rows_affected)
     }

@@ -178,7 +178,7 @@ impl Session {
             if statement.locks_rows > 0 && last.len() > 1 {
                 self.begin().locks.tables.extend(statement.writes.clone());
             }
-            let line = Arc::new(self.line(&statement, values));
+            let line = Arc::new(self.line(&statement, values)?);
             taken.push(Last::ForWriter(statement, line));
         }
         Ok(None)

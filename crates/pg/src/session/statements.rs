@@ -26,12 +26,24 @@ const STEPS_IN_A_ROW: usize = 8;
 impl Session {
     /// The time that this session's statements take it to be.
     pub(super) fn time(&self) -> SystemTime {
-        self.transaction.as_deref().map_or_else(SystemTime::now, |it| it.time)
+        self.transaction.as_deref().map_or_else(meshrow_values::clock::time, |it| it.time)
     }
 
-    fn statement(prepared: &Prepared, mut values: Vec<Value>, time: SystemTime) -> Statement {
-        values.extend(prepared.takes_time.then(|| meshrow_values::timestamp_of(time)));
-        Statement { sql: prepared.sql.clone(), params: Params::Positional(values) }
+    /// The statement's last value, if it takes the time.
+    pub(super) fn time_for(prepared: &Prepared, time: SystemTime) -> Result<Option<Value>> {
+        if prepared.takes_time && !meshrow_values::clock::is_known(time) {
+            return Err(meshrow_store::unknown_time().into());
+        }
+        Ok(prepared.takes_time.then(|| meshrow_values::timestamp_of(time)))
+    }
+
+    fn statement(
+        prepared: &Prepared,
+        mut values: Vec<Value>,
+        time: SystemTime,
+    ) -> Result<Statement> {
+        values.extend(Self::time_for(prepared, time)?);
+        Ok(Statement { sql: prepared.sql.clone(), params: Params::Positional(values) })
     }
 
     pub(super) async fn read(
@@ -47,7 +59,7 @@ impl Session {
                 return Box::pin(self.read_own_changes(prepared, values, layout, check)).await;
             }
             if let Some(check) = check {
-                let line = Arc::new(self.line(prepared, values));
+                let line = Arc::new(self.line(prepared, values)?);
                 return Box::pin(self.read_and_remember(line, layout, check, false)).await;
             }
         }
@@ -60,7 +72,7 @@ impl Session {
         };
         let writer = |spool| RowWriter::new(layout.clone(), spool);
         let query = self.server.node.query(
-            Self::statement(prepared, values, time),
+            Self::statement(prepared, values, time)?,
             Some(&prepared.made_for),
             &options,
             writer,
@@ -75,7 +87,7 @@ impl Session {
         layout: Layout,
         check: Option<Check>,
     ) -> Result<Outcome> {
-        let line = Arc::new(self.line(prepared, values));
+        let line = Arc::new(self.line(prepared, values)?);
         let (result, seen) = match self.rehearse(Some(&line)).await? {
             Ok(outcome) => outcome,
             Err(error) => return self.fail_with(line, error),
@@ -157,7 +169,7 @@ impl Session {
         last: bool,
     ) -> Result<Outcome> {
         self.check_may(Role::Write)?;
-        let line = Arc::new(self.line(prepared, values));
+        let line = Arc::new(self.line(prepared, values)?);
         // Rows in a promised type may turn out not to fit it, and that must come before the commit.
         let may_not_fit =
             (layout.announced || layout.formats.contains(&1)) && !prepared.fields.is_empty();
@@ -294,17 +306,17 @@ impl Session {
         Ok(result)
     }
 
-    pub(super) fn line(&self, prepared: &Prepared, values: Vec<Value>) -> Line {
+    pub(super) fn line(&self, prepared: &Prepared, values: Vec<Value>) -> Result<Line> {
         let time = self.time();
-        Line {
-            statement: Self::statement(prepared, values, time),
+        Ok(Line {
+            statement: Self::statement(prepared, values, time)?,
             made_for: Some(prepared.made_for.clone()),
             caller: self.caller.clone(),
             pin: Pin::at(time),
             input: None,
             copies: prepared.copies && !self.commit_follows,
             memo: Default::default(),
-        }
+        })
     }
 
     pub(super) fn outcome(

@@ -134,7 +134,7 @@ impl Transaction {
             read_only: settings.read_only,
             has_queried: false,
             has_looked: false,
-            time: SystemTime::now(),
+            time: meshrow_values::clock::time(),
             settings_before: settings.clone(),
             settings_after: settings.clone(),
             asked: None,

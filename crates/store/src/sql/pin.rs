@@ -56,7 +56,11 @@ impl Pin {
 
 /// The clock that all of SQLite's date functions ask, through the file layer.
 pub(crate) unsafe extern "C" fn current_time(_: *mut ffi::sqlite3_vfs, out: *mut i64) -> c_int {
-    let since = clock::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let now = clock::now();
+    if !clock::is_known(now) {
+        return ffi::SQLITE_ERROR;
+    }
+    let since = now.duration_since(UNIX_EPOCH).unwrap_or_default();
     // SQLite rounds a timestamp's text in this way, so `julianday` finds a row's stamp equal to 'now'.
     let millis = ((since.subsec_micros() + 500) / 1000).min(999);
     // SAFETY: SQLite passes a pointer to its own variable.

@@ -5,6 +5,7 @@ use meshrow_core::control::{Control, Decree, Migration, MigrationRows, Span};
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId, SECOND, TxnId};
 use meshrow_core::rows::{self, ColumnId, Effect, Knew, Op, TableId, Value};
+use meshrow_core::timeline::Doubt;
 use meshrow_core::txn::Txn;
 
 use super::writer::Job;
@@ -52,6 +53,9 @@ impl World {
         let value = Value::Integer(self.next_serial() as i64);
         let machine = &mut self.machines[host];
         let (run, disk) = (machine.run.as_mut()?, machine.disk.as_ref()?);
+        if run.timeline.doubt == Doubt::Lost {
+            return None;
+        }
         let stamp = run.author.next_stamp(&disk.fleet_state, wall).ok()?;
         let serial = held_of(&disk.tables, run.origin) + 1;
         let mut effects = vec![witness(run.origin, End::First, serial)];

@@ -89,9 +89,11 @@ impl World {
             seed: self.rng.u64(..),
         };
         let author = Author::new(origin).after(boot.assurance.whole_run(&boot.fleet_state));
+        let mut engine = Engine::new(boot, Now { steady: 0, wall: self.wall(host) });
+        engine.recall_doubt(0, self.machines[host].doubt);
         self.machines[host].run = Some(Run {
             origin,
-            engine: Engine::new(boot, Now { steady: 0, wall: self.wall(host) }),
+            engine,
             author,
             state: State::Waiting,
             timeline: Timeline::default(),
@@ -323,6 +325,7 @@ impl World {
                 if timeline.lead(steady) > 0 {
                     self.count("clock: stamps are ahead");
                 }
+                self.machines[host].doubt = timeline.doubt;
                 self.run_mut(host).timeline = timeline;
             }
             Action::Confirmed { request, confirmed, .. } => {

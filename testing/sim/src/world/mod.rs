@@ -32,6 +32,7 @@ use meshrow_core::fleet_state::{HeldTicket, Origin};
 use meshrow_core::ids::{
     Address, FleetId, HlcTimestamp, MILLI, MemberId, Micros, OriginId, SECOND,
 };
+use meshrow_core::timeline::Doubt;
 use meshrow_core::transfer::ImageId;
 use meshrow_geo::Region;
 
@@ -138,6 +139,8 @@ pub struct Machine {
     ran_last: MemberId,
     /// The operator vouches for its disk, until the node has started.
     pub is_trusted: bool,
+    /// What its last run doubted of its clock.
+    doubt: Doubt,
     /// The member that its disk was, until the next run begins.
     former_member: Option<MemberId>,
     ticket: Option<HeldTicket>,
@@ -263,6 +266,7 @@ impl World {
             marks: BTreeMap::new(),
             ran_last: MemberId::default(),
             is_trusted: false,
+            doubt: Doubt::None,
             former_member: None,
             ticket: None,
             is_outlaw: false,

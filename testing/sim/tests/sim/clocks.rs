@@ -2,7 +2,7 @@
 
 use meshrow_core::ids::SECOND;
 use meshrow_sim::world::Statement::{Delete, Upsert};
-use meshrow_sim::world::{Restore, Settings, World};
+use meshrow_sim::world::{Mode, Restore, Settings, World};
 
 use crate::stage::{Outcome, Stage, play, play_with};
 
@@ -197,18 +197,57 @@ fn a_right_clock_that_reboots_cut_off_after_idle_days_keeps_edits_in_order() {
 }
 
 #[test]
-#[should_panic(expected = "the later edit loses")]
-fn known_issue_a_trusted_disk_that_boots_cut_off_after_days_switched_off_stamps_too_early() {
-    play_with(3, &Settings { trusts_disks: true, ..Settings::default() }, |world| {
-        world.commit(2, Upsert(1, 7))?;
-        world.reboot(2);
-        world.machines.iter_mut().for_each(|machine| machine.skew = 72 * HOUR);
-        world.run(15 * SECOND)?;
-        world.isolate(&[2]);
-        world.start(2)?;
-        let older = world.commit(0, Upsert(1, 7))?;
-        world.run(3 * SECOND)?;
-        assert!(world.commit(2, Upsert(1, 7))? > older, "the later edit loses");
-        Ok(())
-    });
+fn a_trusted_disk_that_boots_cut_off_after_days_takes_no_write_until_a_peer_confirms_its_clock() {
+    for error in [0, 365 * 24 * HOUR, -365 * 24 * HOUR] {
+        play_with(3, &Settings { trusts_disks: true, ..Settings::default() }, |world| {
+            world.commit(2, Upsert(1, 7))?;
+            world.reboot(2);
+            world.machines.iter_mut().for_each(|machine| machine.skew = 72 * HOUR);
+            world.machines[2].skew += error;
+            world.run(15 * SECOND)?;
+            world.isolate(&[2]);
+            // A restart of the process teaches it nothing.
+            for _ in 0..2 {
+                world.kill(2);
+                world.start(2)?;
+                world.write(2, vec![Upsert(1, 8)], Mode::Local);
+                world.run(5 * SECOND)?;
+                assert_eq!(world.holders(8), [], "it took a write");
+            }
+            world.heal();
+            world.run(10 * SECOND)?;
+            world.isolate(&[2]);
+            for (early, late) in [(0, 2), (2, 0)] {
+                let older = world.commit(early, Upsert(1, 7))?;
+                world.run(3 * SECOND)?;
+                assert!(world.commit(late, Upsert(1, 7))? > older, "the later edit loses");
+            }
+            Ok(())
+        });
+    }
+}
+
+/// The process ends, and on some seeds the machine loses its power too.
+#[test]
+fn a_right_clock_that_starts_cut_off_after_days_down_orders_its_edit_or_refuses_it() {
+    for (trusts_disks, reboots) in [(false, 0), (true, 50)] {
+        play_with(3, &Settings { trusts_disks, reboots, ..Settings::default() }, |world| {
+            world.commit(2, Upsert(1, 7))?;
+            world.crash(2);
+            world.skip(72 * HOUR as u64);
+            world.run(15 * SECOND)?;
+            world.isolate(&[2]);
+            world.start(2)?;
+            let older = world.commit(0, Upsert(1, 7))?;
+            world.run(3 * SECOND)?;
+            world.write(2, vec![Upsert(1, 7)], Mode::Local);
+            world.run(SECOND)?;
+            world.heal();
+            world.run(10 * SECOND)?;
+            let since = world.history.writes.values().filter(|it| it.stamp.origin != older.origin);
+            let stamps = Vec::from_iter(since.map(|it| it.stamp));
+            assert!(stamps.iter().filter(|it| **it < older).count() == 1, "the later edit loses");
+            Ok(())
+        });
+    }
 }

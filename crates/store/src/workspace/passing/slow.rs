@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::SystemTime;
 
 use meshrow_core::rows::{TableId, Value};
 use meshrow_model::Statement;
@@ -98,7 +97,7 @@ impl SlowWrite<'_> {
                 continue;
             }
             let (_one_time, layouts) =
-                (clock::stop(Some(SystemTime::now())), workspace.layouts().to_vec());
+                (clock::stop(Some(clock::time())), workspace.layouts().to_vec());
             // A round replaces effects by the statements that made them.
             let has_rounds = announced.news.is_some();
             let statements = if has_rounds { Statements::Apart } else { Statements::Mingled };

@@ -8,7 +8,8 @@ In one of them, a promise demands the very act that is wrong in the other. Where
 | [A subscriber reads slowly](#a-subscriber-reads-slowly) | **Fixed** on the node's machine, once changes have waited. Unread heartbeats are **not proved**. The rest is | `behind` and `sent` | Nothing is displaced | Processes |
 | [Which side of old damage is right](#which-side-of-old-damage-is-right) | Proved | The smaller side fails health, and status shows both rows | Both rows, until an operator chooses. Then `displaced-*.sql` | Processes |
 | [Bad memory changes a row](#bad-memory) | Proved | The same, once the audit has found it | The same | Processes |
-| [An image boots with stale voters](#images-that-look-like-a-power-cut) | A trade-off. Its silence is [**fixed**](bugs/rolled_back_disk_says_nothing.md) if it lost transactions of its own, and otherwise [**open**](bugs/image_without_own_writes_stays_silent.md) | Status warns after about 3 s, and the log once it is certain | Its writes merge | Processes |
+| [An image boots with stale voters](#images-that-look-like-a-power-cut) | [**Fixed**](one-more-voter.md) for one voter's image. A trade-off for several. [Its silence](bugs/image_without_own_writes_stays_silent.md) is proved | Status warns after about 3 s, and the log once it is certain | Its writes merge | Processes |
+| [A clone with its memory](#a-clone-with-its-memory) | **Fixed** for its peers at a new address. The rest is proved | Nothing, until the two copies meet | Stranded writes | Simulator |
 | [Most voters boot from images](#images-that-look-like-a-power-cut) | A trade-off | Status warns after about 3 s, and counts stranded writes | Stranded writes | Processes |
 | [Those voters then lose their seats](bugs/restored_majority_is_cast_out_for_good.md) | **Fixed** if all have booted, and otherwise [**open**](bugs/images_lose_seats_if_one_kept_its_mark.md) | Status counts stranded writes | Stranded writes | Processes |
 | [Images of all the first voters, or of a fleet of one](#images-that-decide) | Proved | Both sides report the fork | Stranded writes, and `set-aside/` | Processes |
@@ -20,9 +21,9 @@ In one of them, a promise demands the very act that is wrong in the other. Where
 | [A disk is replaced while other holders are cut off](#a-replaced-disk) | Proved | Status names the old disk. The token does not pass | The write arrives later | Processes |
 | [A program reads `data.db` itself](#a-program-reads-the-file) | Proved | Nothing can reach that program | Nothing is displaced | Existing tests, read |
 | [All clocks freeze](#frozen-clocks) | Proved | Staleness counts the freeze from the next answer | Nothing is displaced | Existing tests, read |
-| [Several images revive a row](#not-proved) | **Not proved**. [One cause](bugs/mended_image_passes_on_a_sealed_off_branch.md) is fixed | Unknown | Unknown | Simulator |
+| [Several images revive a row](#images-that-decide) | Proved where they decide. Otherwise [one cause](bugs/mended_image_passes_on_a_sealed_off_branch.md) is fixed, and [no sweep has shown another](#not-proved) | As for any fork | As for any fork | Simulator |
 | [Two old disks clear each other](#not-proved) | **Not proved**, and not reproduced | Unknown | Unknown | Simulator |
-| [A fork goes unnoticed](#not-proved) | **An open bug** | Nothing | Unknown | Code, read |
+| [A fork goes unnoticed](bugs/fork_unnoticed_far_ahead.md) | **Fixed** | Both sides report the fork | Stranded writes | Unit tests |
 
 ## A subscriber reads slowly
 
@@ -54,11 +55,19 @@ That the larger side goes on serving is a trade-off. Were all to refuse, one bit
 
 In one history, a fleet loses power at some moment, and a minority never returns. In the other, the majority's disks are imaged at that moment, the fleet runs on, and the images later boot out of the minority's reach.
 The disks and all messages are the same. Only the clock differs, and a power cut may last any time. The first fleet must still serve, so the second shows old rows.
-One image beside voters that were cut off since it was taken is the same case.
+One voter's image is no longer enough, since [a majority needs one voter more](one-more-voter.md). But two are. Of seven voters, let two images boot with three voters that were cut off since the images were taken. That is the first history, with two voters lost. Only waiting for every voter would tell them apart.
+
+Any image can also lack a write that only a minority of the voters has. In the twin history that write never reached the node, and that minority is lost. The node must serve in the twin, and may not ask a peer before it shows a write.
 
 That it serves without an operator's word on its disks is a trade-off that we chose. No promise rules out asking for that word.
 
 In both, the nodes warn after about 3 s that their disks could be images, and give no `stale_seconds`.
+
+## A clone with its memory
+
+In one history a machine is cloned with its memory, and the clone runs behind a cut. In the other the machine is paused at that moment, and resumes behind the cut. Every disk, memory and address on that side is the same in both. In the second, the node must go on answering, and four voters of seven must let a booted node serve. So both happen in the first, though the original has gone on with the other three voters.
+
+At a new address, the twin is a process that restarts there while it is cut off. It must answer, so the clone does. But no promise needs its seat, so [that does not count](bugs/clone_with_its_mark_still_counts_as_a_voter.md).
 
 ## Images that decide
 
@@ -104,6 +113,5 @@ A machine whose clocks all stood still for an hour is in the state of one that n
 
 ## Not proved
 
-- **Several images revive a row, or diverge.** [Earlier sweeps](starting.md#what-the-sweeps-added) saw that in 3 of 8,051 histories beyond the fault model. The proofs above cover old answers, forks and stranded writes. They do not show that a row must come back after the heal.
+- **Several images revive a row, or diverge, though they decide nothing.** [Earlier sweeps](starting.md#what-the-sweeps-added) saw that in 3 of 8,051 histories beyond the fault model, and one cause was then fixed. It has not come back in the 5,484 such histories of the last sweep of 0.5.0, or in [those since](one-more-voter.md#new-seeds). That is evidence, and no proof.
 - **[Two old disks clear each other](bugs/two_doubles_cast_out_member.md)** once they have forgotten a refusal. They could remember it, so no twin exists. We staged 24 variants in the simulator, with meetings of 20 ms to 6 s and then 12 s apart. None cast a sound member out.
-- **[A fork goes unnoticed](bugs/fork_unnoticed_far_ahead.md)** if one side is 16,384 landmarks ahead, or the fleet has not reached format 3. The first is only a bound on memory, of 12 bytes for each landmark. No fix has been tried.

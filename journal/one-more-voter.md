@@ -66,3 +66,11 @@ The first 1,000 new seeds had two failures, both inside the model:
 |---|---|---|
 | 7160000046 | A moved voter's successor answered without two writes of a retired member, which only a voter that was still starting held. The gate leaves those for later on purpose, since that voter may be waiting for this one | The check for new members lacks the exception that the check after a boot has. It is unchanged |
 | 9160000013 | [A sole voter and its only other member wait for each other](bugs/sole_voter_waits_for_moved_member.md). 0.5.0 fails it too | Open |
+
+With every change in, 6,000 more ran, of which 4,500 stage images, clones or moves. All 3,840 inside the model passed. Three of the 2,160 beyond it failed, and none revived a row:
+
+| Seed | Cause |
+|---|---|
+| 5161000024 | Two voters booted from images together, and a third answered without a write that one of them had lost |
+| 4161000121 | Two of three voters went back to before a decree that only they held |
+| 2161000305 | A clone was started with `--trust-disk`, and a booted node counted its seat |

@@ -68,11 +68,6 @@ impl FleetState {
         self.decreed.departures.left.iter().any(|id| self.may_run_older_release(*id))
     }
 
-    /// Whether a member's latest run has not said that it understands format 4.
-    pub fn may_lack_format_4(&self, member: &Member) -> bool {
-        !self.has_format_4() && self.understood_by(member) < 4
-    }
-
     fn understood_by(&self, member: &Member) -> u32 {
         let latest = member.started.and_then(|start| self.origins.get(&start.origin));
         latest.map_or(0, |origin| origin.understands)

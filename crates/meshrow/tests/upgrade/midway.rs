@@ -151,6 +151,11 @@ fn a_retired_node_of_the_previous_release_stops_answering_once_it_meets_the_newe
     };
     eventually("the upgraded one joins again", || is_back(&nodes[3]));
     eventually("the other stops", || nodes[4].query("", "SELECT id FROM items").status == 503);
+    // A snapshot would have stopped it too, but it must get none of the new format.
+    let log = fleet.node("n4").unwrap().log;
+    let refusal = "cannot connect to it: this node has been retired";
+    eventually("it is refused", || std::fs::read_to_string(&log).unwrap().contains(refusal));
+    assert_eq!(nodes[4].status()["format"], 5);
     mixed.kill_and_upgrade(&[4]);
     eventually("it joins once it is upgraded", || is_back(&nodes[4]));
 }

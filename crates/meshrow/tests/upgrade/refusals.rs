@@ -52,7 +52,7 @@ fn an_empty_node_joins_no_fleet_of_the_previous_release_before_format_5() {
     released.launch(&fleet, VOTERS, previous());
     nodes[..7].iter().for_each(Http::await_health);
     released.launch(&fleet, "n8", BINARY);
-    eventually("it says why it waits", || nodes[8].get("/v1/status").body.contains(ADVICE));
+    eventually("it says why it waits", || nodes[8].get("/v1/health").body.contains(ADVICE));
     assert_eq!(nodes[0].members().len(), 8);
 
     released.launch(&fleet, "n7", previous());

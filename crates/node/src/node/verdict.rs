@@ -84,7 +84,7 @@ impl Node {
     fn gate_state(&self) -> Health {
         let mut health = self.0.gate.borrow().health();
         if let Some(reason) = &mut health.reason {
-            if let Some(refusal) = self.0.transport.refusal() {
+            if let Some(refusal) = self.0.transport.refusal().or_else(|| self.estranged_warning()) {
                 *reason = format!("{reason} ({refusal})");
             }
             let disk = self.0.disk.stats();

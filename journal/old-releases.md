@@ -44,6 +44,6 @@ Stopped fleets of all five releases are fixtures, of 30 to 70 KB each. An identi
 
 We began with three nodes, and one absent to hold the format back. But after a stop of the whole fleet, no decree passes until every voter is back. So each fixture has seven voters, and an eighth member that can stay away.
 
-The fixtures showed one cost of skipping 0.5.0. It mended keys of zero that 0.3.0 had spelled in two ways, and [the audit no longer mends](audit.md). Such a table is refused until an operator chooses a side.
+The fixtures showed one cost of skipping 0.5.0, whose audit mended keys of zero that 0.3.0 had spelled in two ways. Format 6 converts them too. But if [the audit](audit.md) finds the difference first, the table is refused until an operator chooses a side.
 
 **The suspected loss.** A fleet that mixed 0.4.0 and 0.5.0 once agreed on wrong rows, with column changes beside large writes. `columns_that_change_beside_large_writes_leave_the_right_rows_at_each_step` repeats that beside 0.5.0, with each release in each role, and checks every cell.

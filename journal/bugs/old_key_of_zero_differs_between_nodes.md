@@ -8,4 +8,6 @@
 
 **Fix.** It needed no code of its own. The audit compares every row right after an upgrade, and gives the origin the spelling that most nodes have. A fleet of two has no majority, so there the user must still [settle it](../../docs/operating/recover.md#rows-that-differ).
 
-**Tests.** `stored_sql::an_upgrade_gives_all_nodes_one_spelling_of_a_key_of_zero`.
+**Since then.** The audit no longer mends, and the switch to format 6 converts each such `-0.0`.
+
+**Test.** `views::an_upgrade_gives_all_nodes_one_spelling_of_a_key_of_zero_and_of_their_schema`, in `crates/meshrow/tests/upgrade/`.

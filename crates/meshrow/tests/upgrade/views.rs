@@ -1,25 +1,29 @@
 //! Views, virtual columns and keys that 0.3.0 stored.
 
+use std::fs;
 use std::process::Command;
 
-use meshrow_fleet::Fleet;
+use meshrow_fleet::{Fleet, Node};
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Http, eventually};
 use crate::mixed::await_new_format;
 use crate::released::Released;
 
-/// 0.3.0 left n0 with another spelling of a key of zero than its peers.
+/// 0.3.0 left n0 with another spelling of a key of zero than its peers. Format 6 converts theirs, but
+/// the audit may find the difference first, and n0 then refuses the table until a side is chosen.
 fn start(released: &Released) -> (Fleet, Vec<Http>) {
     let (fleet, nodes) = released.prepare(&[]);
     released.launch(&fleet, "n0,n1,n2", BINARY);
-    eventually("the audit finds that", || {
-        nodes[0].query("", "SELECT * FROM zero").body.contains("refuses the table zero")
-    });
+    nodes[1..].iter().for_each(Http::await_health);
     await_new_format(&nodes);
-    let chosen =
-        Command::new(BINARY).args(["choose", "n1", "zero", "--url", &nodes[1].url]).output();
-    assert!(chosen.as_ref().unwrap().status.success(), "{chosen:?}");
+    for node in &nodes[1..] {
+        assert_eq!(node.rows("SELECT typeof(k), v FROM zero"), json!([["integer", 2]]));
+    }
+    if nodes[0].query("", "SELECT * FROM zero").body.contains("refuses the table zero") {
+        let choose = ["choose", "n1", "zero", "--url", &nodes[1].url];
+        assert!(Command::new(BINARY).args(choose).status().unwrap().success());
+    }
     nodes.iter().for_each(Http::await_health);
     (fleet, nodes)
 }
@@ -28,7 +32,10 @@ fn start(released: &Released) -> (Fleet, Vec<Http>) {
 #[ignore = "needs the oldest sqlite3 that the manual names"]
 fn an_upgrade_mends_views_and_virtual_columns_for_programs_that_read_the_file() {
     let released = Released::unpack("views-0.3.0");
-    let (_fleet, nodes) = start(&released);
+    let (fleet, nodes) = start(&released);
+    let has_renewed = |node: &Node| fs::read_to_string(&node.log).unwrap().contains("been renewed");
+    eventually("a voter has renewed the schema", || fleet.nodes().unwrap().iter().any(has_renewed));
+    nodes[0].await_identical();
     // What the sqlite3 program reads in a node's file. Nothing if it gets an error.
     let read = |node: &str, sql: &str| {
         let file = released.path(node).join("data.db");
@@ -46,14 +53,14 @@ fn an_upgrade_mends_views_and_virtual_columns_for_programs_that_read_the_file() 
         nodes[0].write("UPDATE s SET seen = CURRENT_TIMESTAMP").ok();
         assert_eq!(read("n0", "SELECT * FROM above_fresh").as_deref(), Some("2"));
     }
-    let before = std::fs::read(released.path("labels.json")).unwrap();
+    let before = fs::read(released.path("labels.json")).unwrap();
     let all = nodes[0].rows("SELECT label FROM s UNION ALL SELECT g FROM thirds");
     assert_eq!(all, serde_json::from_slice::<Value>(&before).unwrap());
     nodes[0].await_identical();
 }
 
 #[test]
-fn an_upgrade_and_a_choice_give_all_nodes_one_spelling_of_a_key_of_zero_and_of_their_schema() {
+fn an_upgrade_gives_all_nodes_one_spelling_of_a_key_of_zero_and_of_their_schema() {
     let released = Released::unpack("views-0.3.0");
     let (_fleet, nodes) = start(&released);
     let agree = |sql| nodes.iter().all(|node| node.rows(sql) == nodes[0].rows(sql));

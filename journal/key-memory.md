@@ -37,6 +37,14 @@ A UUIDv7 has its own age. A bare key counts as 24 hours old, so one comparison s
 
 **Old keys go in lots.** The page editor used to drop one reply for each that it added, without a look. A dropped key's time must enter the memory in the same commit, so about every 128th key now reads and drops the excess. Looking ahead of the editor would have kept it, but is safe only if every path that adds replies looks in time.
 
+Its cost is within the noise that unkeyed writes show. These are microseconds of one node's CPU for a one-row write over HTTP, from 32 clients, with all 200,000 replies in use. They are from three alternating runs of debug builds on a busy machine:
+
+| Key | 0.5.0 | With the memory |
+|---|---|---|
+| None | 41, 33, 36 | 41, 40, 45 |
+| UUIDv7 | 58, 64, 56 | 62, 59, 64 |
+| Bare | 79, 78, 92 | 68, 76, 77 |
+
 **24 hours** covers a retry after a night's outage. A shorter life would free a replaced disk sooner, but programs that mind that can send UUIDv7s.
 
 **The spare file went too.** It was refreshed on a best effort, so it proved nothing, and a rebuilt node must refuse unknown keys anyway.

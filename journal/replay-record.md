@@ -28,6 +28,8 @@ A keyed write's retry succeeds as soon as its node holds the replay. That replac
 
 **What was read from a damaged file names only a hash of its list.** A part may be missing, so it must not stand for another node's sound copy, or confirm a retry. The hash still keeps a crash from repeating it.
 
+**Two discards at once both reported the write.** The second found it discarded, and counted it all the same. Two of the first twelve seeds of the random test showed that. A discard now counts only what it gave up itself.
+
 ## Replays of 0.5.0
 
 Those have a key and are not in the record, since some nodes would have applied them before format 6 and some after. A node that still lists such a write finds the old traces, and names the write in an empty transaction. If 0.5.0 had already lost every trace, nothing can tell.

@@ -322,12 +322,12 @@ impl Disk {
     }
 
     /// Forgets these stranded transactions once `announce` has passed, unless one has taken effect. No
-    /// replay runs meanwhile. This blocks.
+    /// replay runs meanwhile. It counts those that no other node discarded first. This blocks.
     pub fn discard_stranded(
         &self,
         stamps: &[HlcTimestamp],
         announce: impl FnMut(Vec<meshrow_core::control::Span>) -> Result<(), ApiError>,
-    ) -> Result<(), ApiError> {
+    ) -> Result<u64, ApiError> {
         self.with_stranded(|stranded| stranded.discard(stamps, announce))
     }
 

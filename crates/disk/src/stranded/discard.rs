@@ -21,11 +21,12 @@ impl Stranded<'_> {
         stamps(&self.conn, -1).map_err(plain)
     }
 
+    /// Counts those that no other node has discarded first.
     pub fn discard(
         &self,
         stamps: &[HlcTimestamp],
         announce: impl FnMut(Vec<Span>) -> Result<(), ApiError>,
-    ) -> Result<(), ApiError> {
+    ) -> Result<u64, ApiError> {
         self.forget(&self.already_replayed()?, Fate::Replayed).map_err(plain)?;
         let listed: HashSet<_> = self.stamps()?.into_iter().collect();
         let fleet = self.shared.committed.lock().fleet_state.clone();
@@ -34,8 +35,9 @@ impl Stranded<'_> {
                          delivered, and have taken effect. See `meshrow stranded list` for what is left";
             return Err(ApiError::new(Code::Conflict, error));
         }
-        let spans = self.spans_to_discard(stamps).map_err(plain)?;
-        if spans.len() > MAX_SPANS.max(Span::around(stamps).len()) {
+        let new = Vec::from_iter(stamps.iter().copied().filter(|it| !fleet.is_discarded(*it)));
+        let spans = self.spans_to_discard(&new).map_err(plain)?;
+        if spans.len() > MAX_SPANS.max(Span::around(&new).len()) {
             let error = format!(
                 "nothing was discarded: these writes alternate over {MAX_SPANS} times with replayed \
                  ones. To give them up, delete stranded.db on each node that lists them"
@@ -44,7 +46,8 @@ impl Stranded<'_> {
         }
         spans.chunks(SPANS_AT_ONCE).map(Vec::from).try_for_each(announce)?;
         record::forget_unlogged(&self.conn).map_err(plain)?;
-        Ok(self.forget(stamps, Fate::Discarded).map_err(plain)?)
+        self.forget(stamps, Fate::Discarded).map_err(plain)?;
+        Ok(new.len() as u64)
     }
 
     /// They cover these `stamps`, which are in order, and leave out the replayed writes between them.

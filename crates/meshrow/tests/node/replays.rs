@@ -243,6 +243,20 @@ fn force_replays_nothing_while_a_member_that_lists_the_write_too_is_out_of_reach
 }
 
 #[test]
+fn of_two_replays_or_two_discards_at_once_only_one_takes_the_write() {
+    for verb in ["replay", "discard"] {
+        let fleet = with_a_write_that_two_nodes_list();
+        let taken = std::thread::scope(|scope| {
+            let settle = |node: crate::harness::Http| {
+                scope.spawn(move || node.post(&format!("/v1/stranded/{verb}"), "").ok())
+            };
+            [fleet.n(2), fleet.n(3)].map(settle).map(|it| it.join().unwrap()["transactions"] == 1)
+        });
+        assert_ne!(taken[0], taken[1], "{verb}");
+    }
+}
+
+#[test]
 fn of_a_replay_and_a_discard_on_two_nodes_at_once_only_one_settles_the_write() {
     let fleet = with_a_write_that_two_nodes_list();
     let [replayed, discarded] = std::thread::scope(|scope| {

@@ -137,16 +137,12 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         let stamps = self.await_left_out(Purpose::Discard).await?;
         let claim = self.take_turn(Purpose::Discard).await?;
-        let transactions = stamps.len() as u64;
         let (node, runtime) = (self.clone(), Handle::current());
-        unblock(move || {
+        let transactions = unblock(move || {
             let _claim = claim;
             node.0.disk.discard_stranded(&stamps, |spans| {
-                if transactions > 0 {
-                    let decree = Decree::Discard(spans);
-                    node.decided(runtime.block_on(node.0.engine.propose(decree, DECREE_TIME)))?;
-                }
-                Ok(())
+                let decree = Decree::Discard(spans);
+                node.decided(runtime.block_on(node.0.engine.propose(decree, DECREE_TIME))).map(drop)
             })
         })
         .await?;

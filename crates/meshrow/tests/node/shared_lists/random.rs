@@ -57,7 +57,10 @@ fn a_stranded_write_is_replayed_at_most_once_and_never_both_replayed_and_discard
             // A second effect then shows as the rows' return.
             let deleted = fleet.n(0).write("DELETE FROM items").ok();
             effects += u32::from(deleted["results"][0]["rows_affected"] != json!(0));
-            assert!(effects.max(replays) + discards <= 1, "it was settled twice in round {round}");
+            assert!(
+                effects.max(replays) + discards <= 1,
+                "round {round}: {effects} effects, {replays} replays and {discards} discards"
+            );
 
             let index = rng.usize(2..4);
             let (name, mark) = (&format!("n{index}"), mark_of(&fleet.n(index)));

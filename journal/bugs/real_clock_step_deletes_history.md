@@ -6,13 +6,10 @@
 
 **Cause.** Files were aged by the machine's clock. Our tests skew a node's clock above that layer.
 
-**Fix.** A file must also be old by the steady clock. A machine that was suspended therefore keeps its files longer.
+**Two fixes that fell short.** First a file also had to be old by the steady clock, but that tells nothing across a restart. Then a file of an earlier run went only once peers had confirmed the time. A fleet's only member has nobody to ask, so it believed a wrong clock after ten minutes.
 
-**Across a restart** the steady clock tells nothing, so a step while the node was down still deleted the files. A file of an earlier run now goes only once its newest stamp has expired by a time of day that peers have confirmed, or once this run is itself a day old.
-The node also waits ten minutes after its start, in which a clock can be put right.
+**Fix.** A file's age is the time that its node has run since its last entry. The node saves the ages once a minute and as it stops. The confirmation by peers, the wait after a start and the reading of each file's newest stamp are gone.
 
-**Cost.** Expired values stay that much longer. A node that starts cut off keeps them until it meets a peer, or for a day.
+**Cost.** Time switched off no longer counts, so expired values stay on the disk that much longer. A crash forgets up to a minute. While a clock is over a day ahead, the entries count as expired and are not listed, but they return with the right time.
 
-**Limit.** A fleet's only member has nobody to ask. A clock that stays a day ahead, and a day switched off, look the same to it, and in the second case it must delete the values. So it believes its clock after those ten minutes. So does a fleet whose clocks all leap.
-
-**Tests.** `a_leap_of_the_clock_removes_no_file` and `a_leap_of_the_clock_across_a_restart_removes_no_file`. In `clocks`: `history_outlasts_a_leap_of_the_clock_while_its_node_is_down` and `history_that_expired_while_its_node_was_down_is_removed`.
+**Tests.** `a_file_ages_only_while_its_node_runs_whatever_the_clock_says`. In `clocks`: `history_outlasts_a_leap_of_the_clock_while_its_node_is_down` and `a_lone_node_ages_its_history_by_the_time_that_it_runs_and_not_by_its_clock`.

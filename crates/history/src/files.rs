@@ -4,23 +4,25 @@
 //! until it is finished, a large one has a file of its own, which does not count against the room.
 //! That is named like any other, since version 0.4.0 must find it too.
 
-use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Instant;
 
-use meshrow_core::ids::{HlcTimestamp, Micros};
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_store::budget::free_disk;
 
+use crate::ages::{Age, Ages};
 use crate::entry::{self, Encoder};
 use crate::{Bounds, Entry};
 
 const SEGMENT_BYTES: u64 = 4 << 20;
 /// A file holds at most this part of the bounds, so that little goes early or stays late.
 const SEGMENTS: u32 = 24;
+/// The ages are saved this often within the age limit: once a minute of a day.
+const AGE_SAVES: u32 = 1440;
 /// History takes at most this part of the room that the node's other files leave,
 const ROOM_DIVISOR: u64 = 8;
 /// and none of this much.
@@ -29,11 +31,8 @@ const SPARED_BYTES: u64 = 128 << 20;
 struct Segment {
     number: u64,
     bytes: u64,
-    changed: SystemTime,
-    /// How old it was at some moment. A step of the machine's clock does not change that.
-    age_at: (Duration, Instant),
-    /// It is read only from the files of earlier runs, which take no more entries.
-    newest: OnceCell<Micros>,
+    /// The time since its last entry.
+    age: Age,
     /// If it has only an unfinished undo, what that undoes.
     undoes: Option<HlcTimestamp>,
 }
@@ -50,6 +49,7 @@ pub(crate) struct Files {
     bounds: Bounds,
     segments: VecDeque<Segment>,
     last_number: u64,
+    ages_saved: Instant,
     open: Option<Open>,
     /// Those that were finished since the last sync.
     unsynced: Vec<File>,
@@ -58,11 +58,6 @@ pub(crate) struct Files {
 impl Segment {
     fn path(&self, dir: &Path) -> PathBuf {
         dir.join(format!("{:016x}.history", self.number))
-    }
-
-    fn newest_stamp(&self, dir: &Path) -> Micros {
-        let stamps = || read(File::open(self.path(dir))).into_iter().map(|it| it.stamp.time);
-        *self.newest.get_or_init(|| stamps().max().unwrap_or(0))
     }
 
     fn remove(&self, dir: &Path) -> io::Result<()> {
@@ -101,6 +96,7 @@ impl Files {
         bounds: Bounds,
         is_unfinished: impl Fn(&HlcTimestamp) -> bool,
     ) -> Self {
+        let ages = Ages::read(&dir);
         let describe = |file: fs::DirEntry| {
             let name = file.file_name();
             let number = u64::from_str_radix(name.to_str()?.strip_suffix(".history")?, 16).ok()?;
@@ -108,26 +104,19 @@ impl Files {
             let undoes =
                 File::open(file.path()).ok().and_then(|it| entry::sole_undo(it, facts.len()));
             let undoes = undoes.filter(&is_unfinished);
-            let changed = facts.modified().ok()?;
-            let age_at = (changed.elapsed().unwrap_or_default(), Instant::now());
-            Some(Segment {
-                number,
-                bytes: facts.len(),
-                changed,
-                age_at,
-                newest: OnceCell::new(),
-                undoes,
-            })
+            let (bytes, age) = (facts.len(), ages.of(number, facts.len()));
+            Some(Segment { number, bytes, age, undoes })
         };
         let found = dir.read_dir().into_iter().flatten().flatten();
         let mut segments = Vec::from_iter(found.filter_map(describe));
         segments.sort_by_key(|it| it.number);
-        let last_number = segments.last().map_or(0, |it| it.number);
+        let last_number = segments.last().map_or(0, |it| it.number).max(ages.last_number());
         Self {
             dir,
             bounds,
             segments: segments.into(),
             last_number,
+            ages_saved: Instant::now(),
             open: None,
             unsynced: Vec::new(),
         }
@@ -181,7 +170,7 @@ impl Files {
         {
             self.finish()?;
         }
-        let (room, now, steady) = (self.room(), SystemTime::now(), Instant::now());
+        let (room, age) = (self.room(), Age::zero());
         let (mut bytes, full) = (self.bytes(), SEGMENT_BYTES.min(room / u64::from(SEGMENTS)));
         for entry in entries {
             // One transaction must not push out all others.
@@ -204,8 +193,7 @@ impl Files {
             };
             let written = open.encoder.write(entry, &mut open.out)? as u64;
             let last = self.segments.back_mut().expect("an open segment is listed");
-            (last.bytes, last.changed) = (last.bytes + written, now);
-            last.age_at = (Duration::ZERO, steady);
+            (last.bytes, last.age) = (last.bytes + written, age);
             bytes += if apart.is_some() { 0 } else { written };
             if last.bytes >= full || apart.is_some() {
                 self.finish()?;
@@ -217,15 +205,7 @@ impl Files {
     fn begin(&mut self, undoes: Option<HlcTimestamp>) -> io::Result<&mut Open> {
         create_folder(&self.dir)?;
         self.last_number += 1;
-        let (changed, age_at) = (SystemTime::now(), (Duration::ZERO, Instant::now()));
-        let segment = Segment {
-            number: self.last_number,
-            bytes: 0,
-            changed,
-            age_at,
-            newest: OnceCell::new(),
-            undoes,
-        };
+        let segment = Segment { number: self.last_number, bytes: 0, age: Age::zero(), undoes };
         let out = BufWriter::with_capacity(64 << 10, File::create_new(segment.path(&self.dir))?);
         self.segments.push_back(segment);
         Ok(self.open.insert(Open { out, encoder: Encoder::default(), since: Instant::now() }))
@@ -264,16 +244,20 @@ impl Files {
         Ok(())
     }
 
-    /// Removes what is past the bounds. The machine's clock may have leapt while the node was down.
-    /// So a file of an earlier run stays for another term, or until its newest stamp `has_expired`.
-    pub fn trim(&mut self, has_expired: impl Fn(Micros) -> bool) -> io::Result<()> {
+    /// Removes what is past the bounds.
+    pub fn trim(&mut self) -> io::Result<()> {
         let (room, age) = (self.room(), self.bounds.age);
-        let is_old = |files: &Self, it: &Segment| {
-            let (then, since) = (it.age_at.0, it.age_at.1.elapsed());
-            it.changed.elapsed().is_ok_and(|elapsed| elapsed > age)
-                && (since > age || then + since > age && has_expired(it.newest_stamp(&files.dir)))
-        };
-        self.remove_oldest(|files, it| files.bytes() > room || room == 0 || is_old(files, it))
+        self.remove_oldest(|files, it| files.bytes() > room || room == 0 || it.age.get() > age)
+    }
+
+    /// Saves how old each file is, if that is due. A crash forgets only the time since.
+    pub fn save_ages(&mut self, is_stopping: bool) -> io::Result<()> {
+        let is_due = is_stopping || self.ages_saved.elapsed() > self.bounds.age / AGE_SAVES;
+        if !is_due || self.is_empty() || !self.dir.exists() {
+            return Ok(());
+        }
+        self.ages_saved = Instant::now();
+        Ages::write(&self.dir, self.segments.iter().map(|it| (it.number, it.bytes, it.age)))
     }
 
     /// Removes all entries for good, and gives their size.
@@ -311,36 +295,48 @@ mod tests {
         let undo = Entry { source, rows: vec![0; 2 << 20].into(), ..Entry::default() };
         open().append(&mut [undo]).unwrap();
         let (mut files, path) = (open(), temp.path().join("0000000000000001.history"));
-        files.trim(|_| true).unwrap();
+        files.trim().unwrap();
         assert!(path.exists());
         files.release(|_| true).unwrap();
         assert!(!path.exists());
     }
 
-    /// A file that was made just now, by a clock that has since leapt two days.
-    fn before_a_leap(dir: &Path) -> Files {
-        let mut files = Files::open(dir.join("history"), Bounds::default(), |_| false);
-        let then = SystemTime::now() - Duration::from_hours(48);
-        files.begin(None).unwrap().out.get_ref().set_modified(then).unwrap();
-        files.segments[0].changed = then;
-        files
-    }
-
     #[test]
-    fn a_leap_of_the_clock_removes_no_file() {
-        let dir = tempfile::tempdir().unwrap();
-        let mut files = before_a_leap(dir.path());
-        files.trim(|_| true).unwrap();
-        assert!(!files.is_empty());
-    }
-
-    #[test]
-    fn a_leap_of_the_clock_across_a_restart_removes_no_file() {
-        let dir = tempfile::tempdir().unwrap();
-        let mut files = Files::open(before_a_leap(dir.path()).dir, Bounds::default(), |_| false);
-        files.trim(|_| false).unwrap();
-        assert!(!files.is_empty(), "its history is gone");
-        files.trim(|_| true).unwrap();
+    fn a_file_ages_only_while_its_node_runs_whatever_the_clock_says() {
+        let (dir, age) = (tempfile::tempdir().unwrap(), Bounds::default().age);
+        let open = || Files::open(dir.path().into(), Bounds::default(), |_| false);
+        let mut files = open();
+        files.append(&mut [Entry::default()]).unwrap();
+        let file = files.open_to_read(1).unwrap();
+        for share in [2, 3, 5] {
+            assert!(!files.is_empty(), "its history is gone");
+            files.segments[0].age = Age::from(files.segments[0].age.get() + age / share);
+            files.save_ages(true).unwrap();
+            file.set_modified(std::time::SystemTime::now() - age * 2).unwrap();
+            files = open();
+            files.trim().unwrap();
+        }
         assert!(files.is_empty());
+    }
+
+    #[test]
+    fn a_saved_age_does_not_pass_to_later_entries() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || Files::open(dir.path().into(), Bounds::default(), |_| false);
+        for is_removed in [false, true] {
+            let mut files = open();
+            files.purge().unwrap();
+            files.append(&mut [Entry::default()]).unwrap();
+            files.segments[0].age = Age::from(std::time::Duration::from_hours(48));
+            files.save_ages(true).unwrap();
+            if is_removed {
+                files.purge().unwrap();
+                files = open();
+            }
+            files.append(&mut [Entry::default()]).unwrap();
+            files = open();
+            files.trim().unwrap();
+            assert!(!files.is_empty());
+        }
     }
 }

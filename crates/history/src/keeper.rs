@@ -35,8 +35,6 @@ const REST: Duration = Duration::from_millis(10);
 const TEND_EVERY: Duration = Duration::from_secs(2);
 /// A [`Held`] serves this long for each origin in it, so that it takes about 300 bytes a second.
 const HELD_FOR_ORIGIN: Duration = Duration::from_millis(50);
-/// After a start, a wrong clock has this part of the age limit to be put right: ten minutes of a day.
-const SETTLING_DIVISOR: u32 = 144;
 
 /// One node's own transactions.
 pub struct History {
@@ -48,9 +46,6 @@ pub struct History {
     files: Mutex<Files>,
     pub(crate) runs: Mutex<Runs>,
     saving_runs: Mutex<()>,
-    opened: Instant,
-    /// The time of day at some moment, unless it is in doubt.
-    sure_time: Mutex<Option<(Micros, Instant)>>,
     /// With the time until which it serves.
     held: Mutex<Option<(Arc<Held>, Instant)>>,
     /// The rows of this node's latest migration, until its decree comes.
@@ -94,8 +89,6 @@ impl History {
             wake: Condvar::new(),
             runs: Mutex::new(runs),
             saving_runs: Mutex::default(),
-            opened: Instant::now(),
-            sure_time: Mutex::default(),
             held: Mutex::default(),
             drafted: Mutex::default(),
             written: Mutex::default(),
@@ -124,9 +117,9 @@ impl History {
 
     /// Says that the time of day is `now`, and that stamps are ahead of it until `level_at`. It never
     /// waits for the disk.
-    pub fn set_clock(&self, now: Micros, level_at: Micros, is_sure: bool) {
-        *self.sure_time.lock() = is_sure.then(|| (now, Instant::now()));
+    pub fn set_clock(&self, now: Micros, level_at: Micros) {
         if self.runs.lock().leads.note(now, level_at) {
+            self.runs.lock().leads.forget_until(self.expired_until(now));
             self.queue.lock().has_unsaved_runs = true;
             self.wake.notify_one();
         }
@@ -254,13 +247,6 @@ impl History {
         now.saturating_sub(self.bounds.age.as_micros().try_into().unwrap_or(Micros::MAX))
     }
 
-    /// The same by now, or zero while the time of day is in doubt.
-    fn surely_expired_until(&self) -> Micros {
-        let has_settled = self.opened.elapsed() >= self.bounds.age / SETTLING_DIVISOR;
-        let known = self.sure_time.lock().filter(|_| has_settled);
-        known.map_or(0, |(time, at)| self.expired_until(time + at.elapsed().as_micros() as Micros))
-    }
-
     /// The numbers of the segments that hold all entries so far, oldest first.
     pub(crate) fn segments(&self) -> Vec<u64> {
         let _ = self.save();
@@ -331,9 +317,8 @@ impl History {
     pub fn tend(&self) -> io::Result<()> {
         let mut files = self.files.lock();
         let released = files.release(|it| !self.runs.lock().unfinished_undos.contains_key(&it));
-        let (expired, leads) = (self.surely_expired_until(), self.runs.lock().leads.clone());
-        let trimmed = files.trim(|stamp| leads.time_of(stamp) < expired).and(released);
-        self.runs.lock().leads.forget_until(expired);
+        let is_stopping = self.queue.lock().is_stopping;
+        let trimmed = files.trim().and(files.save_ages(is_stopping)).and(released);
         let unsynced = files.take_unsynced();
         drop(files);
         unsynced.iter().try_for_each(std::fs::File::sync_data).and(trimmed)

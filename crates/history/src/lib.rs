@@ -6,6 +6,7 @@
 //! answers cover ([`Spans`]) with what each origin is known to have written. So missing history
 //! always shows as a gap.
 
+mod ages;
 mod bounds;
 mod entry;
 pub mod feed;

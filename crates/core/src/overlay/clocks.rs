@@ -142,11 +142,6 @@ impl Clocks {
         self.error.map(|_| if self.timeline.lead(now) > 0 { self.timeline.level_at } else { 0 })
     }
 
-    /// Whether peers have confirmed the time of day, or the fleet has none that could.
-    pub fn is_sure(&self) -> bool {
-        self.error.is_some() || self.last_known.is_none()
-    }
-
     /// Goes on after a restart with the level that the fleet had. The newest stamp cannot tell it,
     /// since it does not say how long ago it was made.
     ///

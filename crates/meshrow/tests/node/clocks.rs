@@ -203,7 +203,7 @@ fn history_outlasts_a_leap_of_the_clock_while_its_node_is_down() {
         node.write("INSERT INTO items VALUES (1, 'first')").ok();
         let delete = node.write("DELETE FROM items").token();
         fleet.stop(name).unwrap();
-        // A skew does not reach the clock by which files are aged.
+        // A skew does not reach the files' times.
         for file in dir.join("history").read_dir().unwrap() {
             let file = std::fs::File::open(file.unwrap().path()).unwrap();
             file.set_modified(SystemTime::now() - Duration::from_hours(30)).unwrap();
@@ -221,18 +221,24 @@ fn history_outlasts_a_leap_of_the_clock_while_its_node_is_down() {
 }
 
 #[test]
-fn history_that_expired_while_its_node_was_down_is_removed() {
-    for (nodes, all) in [(1, "n0"), (3, "n0,n1,n2")] {
-        let fleet = TestFleet::up_with(nodes, 1, &["--history-seconds=300"]);
-        let dir = fleet.node("n0").unwrap().dir;
-        let path = dir.join("history/0000000000000001.history");
-        fleet.n(0).write("INSERT INTO items VALUES (1, 'first')").ok();
+fn a_lone_node_ages_its_history_by_the_time_that_it_runs_and_not_by_its_clock() {
+    const LIMIT: Duration = Duration::from_secs(8);
+    let fleet = TestFleet::up_with(1, 1, &["--history-seconds=8"]);
+    let path = fleet.node("n0").unwrap().dir.join("history/0000000000000001.history");
+    let began = Instant::now();
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'first')").ok();
+    fleet.stop("n0").unwrap();
+    let file = std::fs::File::open(&path).unwrap();
+    file.set_modified(SystemTime::now() - Duration::from_hours(30)).unwrap();
+    fleet.skew("n0", 30 * HOUR_MS).unwrap();
+    // No run is as long as the limit, so their times must add up.
+    eventually("the file is removed", || {
+        fleet.start("n0").unwrap();
+        sleep(LIMIT / 4);
         fleet.stop("n0").unwrap();
-        let file = std::fs::File::open(&path).unwrap();
-        file.set_modified(SystemTime::now() - Duration::from_hours(1)).unwrap();
-        fleet.skew(all, HOUR_MS).and_then(|_| fleet.start("n0")).unwrap();
-        eventually("the file is removed", || !path.exists());
-    }
+        !path.exists()
+    });
+    assert!(began.elapsed() > LIMIT, "it went after {:?}", began.elapsed());
 }
 
 #[test]

@@ -32,8 +32,8 @@ pub(crate) struct Running {
     pub run: Run,
     pub(super) hops: Hops,
     pub(super) clock: Clock,
-    /// What history was last told of the time, and whether that was sure.
-    told_time: Option<(Timeline, bool)>,
+    /// What history and SQL were last told of the time.
+    told_time: Option<Timeline>,
     saved_doubt: SavedDoubt,
     next_clock_warning: Micros,
     /// When to look again whether the disk was old, unless that has been logged.
@@ -166,9 +166,9 @@ impl Running {
     }
 
     pub(super) fn tell_the_time(&mut self, now: Micros) {
-        let (timeline, is_sure) = (self.engine.clocks().timeline(), self.engine.clocks().is_sure());
-        if self.told_time.replace((timeline, is_sure)) != Some((timeline, is_sure)) {
-            self.run.history().set_clock(timeline.time(now), timeline.level_at, is_sure);
+        let timeline = self.engine.clocks().timeline();
+        if self.told_time.replace(timeline) != Some(timeline) {
+            self.run.history().set_clock(timeline.time(now), timeline.level_at);
             self.clock.tell_sql(timeline, now);
             self.saved_doubt.set(timeline.doubt);
         }

@@ -43,7 +43,8 @@ All members first take their rows, and only then serve the table again. In one s
 
 ## Beside 0.5.0
 
-That release takes a row if its own log bears out a peer's hash. So even a hash would help it to overwrite one, and it is told nothing. A last byte on each question, which it neither sends nor reads, tells the releases apart. Its answers still count in a census.
-Nodes of 0.5.0 can overrule each other until they are upgraded.
+That release takes a row if its own log bears out a peer's hash, so even a hash would help it to overwrite one. The audit therefore neither asks nor answers before format 6. Nodes of 0.5.0 can overrule each other until they are upgraded.
+
+We first audited during an upgrade too, and told the releases apart by a last byte on each question. But the switch to format 6 rewrites `-0.0` under the same versions, and an upgrade test then met a refusal in about one start of three.
 
 The tests are in `crates/meshrow/tests/node/audit.rs` and beside it. The checker fails any run in which a node refuses a table.

@@ -20,6 +20,7 @@ In one of them, a promise demands the very act that is wrong in the other. Where
 | [All copies of a strict write are retired or rolled back](#a-strict-write-loses-its-copies) | Proved for a return after pruning. **Not proved** for an earlier one | Status counts stranded writes | Stranded writes | Existing tests, read |
 | [A disk is replaced while other holders are cut off](#a-replaced-disk) | Proved | Status names the old disk. The token does not pass | The write arrives later | Processes |
 | [A program reads `data.db` itself](#a-program-reads-the-file) | Proved | Nothing can reach that program | Nothing is displaced | Existing tests, read |
+| [A read through a second name](#a-read-through-a-second-name) | Proved, while proper readers may read a stopped node's file and stay connected through a start | Every read of that program fails once the node runs | Nothing is displaced | Existing tests, read |
 | [All clocks freeze](#frozen-clocks) | Proved | Staleness counts the freeze from the next answer | Nothing is displaced | Existing tests, read |
 | [Several images revive a row](#images-that-decide) | Proved where they decide. Otherwise [one cause](bugs/mended_image_passes_on_a_sealed_off_branch.md) is fixed, and [no sweep has shown another](#not-proved) | As for any fork | As for any fork | Simulator |
 | [Two old disks clear each other](#not-proved) | **Not proved**, and not reproduced | Unknown | Unknown | Simulator |
@@ -106,6 +107,16 @@ Nor may the old disk hold a write back until others have it, since cut-off nodes
 Stock SQLite answers from the bytes of its open files. A file in which a bit flipped can be the very file that another write would have made, as far as SQLite checks. No code of ours runs between the flip and the read.
 
 A file that was deleted while its node was down has the bytes of a stopped node's file, which must stay readable. The next node has [no name for it, and no right to another user's descriptors](file-safety.md#a-wipe-under-an-open-connection).
+
+## A read through a second name
+
+SQLite finds a file's WAL and its index by the path. A program that opens `data.db` through a hard link, or a mount of that file alone, finds neither. It reads the main file, and holds only the shared lock that every open connection has. A running node [makes that read fail](second-names.md).
+
+**Another program checkpoints.** The node has been killed, and a proper reader folds its WAL into the file. It copies page 1 first, and that page must be readable, since proper readers use the same bytes afterwards. A read through the second name can then begin, and meet pages from before and after.
+Both programs are stock SQLite, and none of our code runs. Any state of the files that prevents this also stops proper readers of a stopped node.
+
+**The node starts in a container.** In one history, a process outside it is in the middle of such a read. In the other, that process is an idle, proper reader on a read-only mount. Both hold the same lock and no other, and the node can see neither's mounts nor its open files.
+It must start in the second history, or any idle reader would keep it down. So it starts in the first, and its checkpoint tears the read. [Five other ways](second-names.md#what-remains) were considered.
 
 ## Frozen clocks
 

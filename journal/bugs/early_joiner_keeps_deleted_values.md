@@ -10,7 +10,11 @@
 
 **Cost.** Such a join waits up to a second for other peers' answers. A fleet that has written no row forms as before.
 
-**What remains.** A peer on 0.4.0 still serves its whole log. Every snapshot brings the last 4 MiB of log along, and may be a minute old. So a joiner can still get values that were deleted lately, as [the manual](../../docs/using/undo.md) says of every node.
-We have not tried leaving that log out. A joiner serves lagging peers from it, a rebuilt node judges its stranded writes by it, and a change feed resumes from it.
+**Its log had them too.** Every snapshot brought the last 4 MiB of log along, and could be [a minute old](second_joiner_gets_deleted_values.md). A joiner's image now has no log. Members' images keep theirs, since a member serves lagging peers from it, and a rebuilt node judges its stranded writes by it.
+A donor of 0.5.0 still sends its log, which the joiner drops. The price is that a joiner's change feed begins at its snapshot.
 
-**Tests.** `a_node_that_joins_before_the_first_seal_gets_no_deleted_values_in_its_file`, and `a_node_that_joins_after_a_write_and_before_the_first_seal_takes_a_snapshot` in the simulator. `backups_and_joiners_get_no_deleted_or_overwritten_values` no longer waits for a seal. `known_issue_that_a_joiners_log_has_values_that_were_deleted_before_it_came` shows what remains.
+**So had its donor's replies.** We had assumed that an image held only live rows. A search of every byte of the joiner's directory found 300 of 300 deleted values that keyed writes had returned. The joiner deleted its donor's saved replies, but left their pages as they were. Deleting them there with `secure_delete` failed, since the zeros wait in the WAL. So the donor makes a joiner's image from a fork without them. A donor of 0.5.0 does not.
+
+**What a joiner must get.** A tombstone has its key, and a row's versions keep an update that a later insert hides. The conflict rule needs both until they are pruned.
+
+**Tests.** `a_node_that_joins_just_after_a_delete_has_the_values_in_none_of_its_files` and the three after it, and `a_node_that_joins_after_a_write_and_before_the_first_seal_takes_a_snapshot` in the simulator. `backups_and_joiners_get_no_deleted_or_overwritten_values` waits for no seal.

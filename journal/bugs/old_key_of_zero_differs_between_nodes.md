@@ -6,7 +6,7 @@
 
 **Cause.** 0.3.0 did not send the new spelling, and the fix in 0.4.0 reached only later writes.
 
-**Fix.** It needed no code of its own. The audit compares every row right after an upgrade, and gives the origin the spelling that most nodes have. A fleet of two has no majority, so there the user must still [settle it](../../docs/operating/recover.md#rows-that-differ).
+**Fix.** The switch to format 6 converts `-0.0` in columns of integers on every node. Where a difference remains, the audit refuses the table until the user [chooses a side](../../docs/operating/recover.md#rows-that-differ).
 
 **Since then.** The audit no longer mends, and the switch to format 6 converts each such `-0.0`.
 

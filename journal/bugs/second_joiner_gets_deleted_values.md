@@ -6,10 +6,12 @@
 
 **Cause.** The first joiner now takes a snapshot, and its image is used again for a minute.
 
-**Fix.** An image takes no new joiners once it is idle, and its node holds later writes and a seal beyond it. That goes for the donor, and for a joiner that would pass the image on. The next joiner gets a new one.
+**Fix.** A joiner takes only an image whose fleet state has its admission, and so was begun after it came. The joiner checks that itself, whoever offers the image. A donor makes one image at a time, and begins it once admissions have paused for 0.4 s. Without that pause, four nodes that started together were admitted by four decrees within 0.1 s, and took two images across a thin link. Latecomers wait there for the next, for up to 10 s, and then ask another donor.
 
-**Failed attempt.** We first retired only images from before the first seal. The test then failed whenever a seal came before the first joiner.
+**Failed attempts.** We first retired only images from before the first seal, and then idle ones that a seal had passed. A joiner could still get one that others were fetching.
 
-**Not chosen.** Retiring every image at the next write would end the sharing of images in a busy fleet, on which many joins at once rely. So a joiner can still get an image that others are fetching, or that no seal has passed.
+**Not chosen.** Retiring every image at the next write would end sharing in a busy fleet. Comparing an image's age with the joiner's would need a clock that both trust.
 
-**Test.** `a_later_joiner_gets_no_deleted_values_from_the_image_of_an_early_one`.
+**Cost.** A joiner cannot fetch while it waits to be admitted, and the pause adds about 0.6 s to each join. In the model of the transfer, 50 joiners that start within 1 s need at most two images, and over 5 s at most three.
+
+**Test.** `a_later_joiner_gets_no_deleted_values_from_the_image_of_an_early_one` now waits for no seal. `fifty_joiners_share_a_few_images` and `nodes_that_join_together_share_images` count the images.

@@ -16,4 +16,3 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Waste | 13 of 900 nodes took a snapshot during a retry loop, though they had never been away. | [bad hour](../bad-hour-again.md#no-stampede) |
 | Delay | Beside two slow writes, a PostgreSQL block with a slow statement took 0.5 to 0.6 s to commit, and 0.05 to 0.18 s before it reused its effects. It seems to wait for one of them to end. | [running once](../running-once.md) |
 | Hang | After a flood, a node whose storage recovered behind a one-way link got no new rows until the heal. | [one-way links](lost_push_on_one_way_link_stalls_origin.md) |
-| Refusal | Each node converts `-0.0` in columns of integers as it switches to format 6. An audit across that moment may refuse the table until an operator chooses a side. A refusal from just before it was seen to stay, though all nodes then agreed. | [zero](old_key_of_zero_differs_between_nodes.md) |

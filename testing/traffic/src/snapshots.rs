@@ -147,7 +147,7 @@ impl Place {
                     ask.relay
                 ),
             ),
-            Output::Make(id) | Output::MakeChanges { image: id, .. } => {
+            Output::Make { image: id, .. } | Output::MakeChanges { image: id, .. } => {
                 self.trace(node, world, format_args!("makes {id:016x}"))
             }
             Output::Receive { manifest, .. } => {
@@ -167,7 +167,7 @@ impl Place {
                 let chunk = Message::Chunk { image, index, data: ZEROS[..bytes].into(), route };
                 self.carry(node, to, chunk, bytes + WRAPPING, world);
             }
-            Output::Make(image) => self.make(node, image, None, world),
+            Output::Make { image, .. } => self.make(node, image, None, world),
             Output::MakeChanges { image, base, or_pages } => {
                 let held = node.engine.fleet_state();
                 let changes =

@@ -23,6 +23,11 @@ impl FleetState {
         self.decreed.admitted.get(&member).copied()
     }
 
+    /// Whether it has ever been a member.
+    pub fn has_admitted(&self, member: MemberId) -> bool {
+        self.members.contains_key(&member) || self.is_retired(member)
+    }
+
     /// Whether this run may be the first of a member.
     pub fn admits_run(&self, member: MemberId, origin: OriginId) -> bool {
         self.admitted(member).is_some_and(|it| it.origin == origin)

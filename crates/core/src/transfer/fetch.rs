@@ -9,7 +9,7 @@ use super::{
     Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs, Presence, Site,
 };
 use crate::fleet_state::Base;
-use crate::ids::{Address, MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, MemberId, Micros, SECOND};
 
 /// How long the region's nodes have to say what they could give, and how many are asked.
 const QUORUM_ROUND: Micros = 200 * MILLI;
@@ -19,6 +19,8 @@ pub const REPEAT_ASK: Micros = 300 * MILLI;
 const ASK_SILENCE: Micros = 2 * SECOND;
 /// ...or after this long without an offer.
 const ASK_PATIENCE: Micros = 120 * SECOND;
+/// ...or after this long, if it keeps a joiner waiting. Another donor may be free.
+const JOINER_PATIENCE: Micros = 10 * SECOND;
 /// A few regions can pass an offer on in this time.
 const FAR_CIRCLE: Micros = 4 * SECOND;
 /// The source hears from its client at least this often.
@@ -95,6 +97,8 @@ pub struct Fetch {
     /// What this node holds, while it would take an image of changes.
     pub held: Option<Base>,
     pub partial: Option<Partial>,
+    /// See [`Ask::joiner`].
+    pub joiner: Option<MemberId>,
     /// The last node that kept answering and made no offer. It is asked after the others.
     pub stuck: Option<Address>,
     /// Whether any running node's image would do, since this node has nothing to keep.
@@ -133,6 +137,7 @@ impl Fetch {
             expelled,
             held: None,
             partial: None,
+            joiner: None,
             stuck: None,
             takes_any,
             helpers: site.neighbours.iter().copied().take(MAX_DETOURS).collect(),
@@ -224,9 +229,10 @@ impl Fetch {
             return;
         }
         contact.heard_at = now;
-        let (to, asking) = (contact.to, self.is_asking(from));
+        let (to, since, asking) = (contact.to, contact.gained_at, self.is_asking(from));
         match reply {
             Message::No if asking => self.ask_next(now),
+            Message::NotYet if asking && now >= since + JOINER_PATIENCE => self.ask_next(now),
             Message::No => {
                 self.lose_source(to);
                 // A relay that has changed donors has another image, and is still the best placed.
@@ -368,7 +374,8 @@ impl Fetch {
             let resume = resume.or(self.partial.map(|partial| (partial.image, partial.chunks)));
             let (region, held) = (self.site.region.clone(), self.held.clone());
             let helpers = if far { self.helpers.clone() } else { Vec::new() };
-            let ask = Ask { region, far, relay, insist, avoid, resume, held, helpers };
+            let joiner = self.joiner;
+            let ask = Ask { region, far, relay, insist, avoid, resume, held, helpers, joiner };
             out.push_back(Output::Send(address, Message::Ask(ask)));
         }
         !matches!(self.stage, Stage::Exhausted)

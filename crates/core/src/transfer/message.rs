@@ -1,7 +1,7 @@
 //! What nodes say to each other about snapshots.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::fleet_state::{Base, FleetState, Install};
 use crate::ids::{Address, HlcTimestamp, MemberId, TxnId};
@@ -14,7 +14,7 @@ pub const CHUNK_BYTES: usize = 256 << 10;
 pub type ImageId = u64;
 
 /// An image is a SQLite file, or its changes since a base, and the latest transactions of its
-/// maker's log.
+/// maker's log. One that is made for a joiner has none of those.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub id: ImageId,
@@ -124,6 +124,13 @@ impl Manifest {
             && matches!(self.plan(held, MemberId::default(), false), Install::Merge(_))
     }
 
+    /// Whether it has nothing that was deleted before this member was admitted. A donor of 0.5.0 always
+    /// adds its log, which the joiner then drops.
+    pub fn suits_joiner(&self, joiner: MemberId) -> bool {
+        let is_bare = self.total_bytes == self.db_bytes || !self.fleet_state.has_format_6();
+        self.base.is_none() && is_bare && self.fleet_state.has_admitted(joiner)
+    }
+
     pub fn chunks(&self) -> u64 {
         self.total_bytes.div_ceil(CHUNK_BYTES as u64)
     }
@@ -161,6 +168,14 @@ pub struct Ask {
     pub held: Option<Base>,
     /// Neighbours of its own through which a far source may send chunks too.
     pub helpers: Vec<Address>,
+    /// Its id, if it [is joining](super::Site::is_joining). This ends the frame, and 0.5.0 neither
+    /// sends nor reads it.
+    #[serde(deserialize_with = "none_if_absent")]
+    pub joiner: Option<MemberId>,
+}
+
+fn none_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<MemberId>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or_default())
 }
 
 /// The way of a chunk or a probe to its client.
@@ -219,6 +234,9 @@ pub enum Message {
     WillSend(TxnId, bool),
     /// In place of `Who`, from a node that has no use for this image.
     WhoElse(ImageId),
+    /// Only to an [`Ask::joiner`]: the sender has yet to hear of its admission, or to finish with an
+    /// image from before that.
+    NotYet,
 }
 
 impl Message {

@@ -5,6 +5,10 @@
 //! sends later askers to that node, so a region's nodes form a chain behind one WAN copy, and all
 //! finish at about the same time. That copy crosses on several nodes' links at once: see `stream`.
 //!
+//! A *joiner* must get no value that was deleted before it came. It would replay such a delete on an
+//! older image, and find the value in a log. So it takes only an image that has its own admission,
+//! and none of the log. Those admitted before an image was begun share it, and the rest wait for the next.
+//!
 //! The host gives a [`Transfer`] each message and each result of its own work, calls
 //! [`Transfer::tick`] when [`Transfer::deadline`] comes, and after each call carries out every
 //! [`Output`].
@@ -12,6 +16,7 @@
 mod accusation;
 mod download;
 mod fetch;
+mod gathering;
 mod kept_side;
 mod message;
 mod pacer;
@@ -28,6 +33,7 @@ use bytes::Bytes;
 use self::accusation::Accusation;
 use self::fetch::{Fetch, REPEAT_ASK};
 pub use self::fetch::{Partial, Progress};
+use self::gathering::Gathering;
 use self::kept_side::{KeptSide, STAND_INS};
 pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence, Route};
 use self::pacer::Pacer;
@@ -52,6 +58,8 @@ pub struct Site {
     pub neighbours: Vec<Address>,
     /// A member on the other side of a fork, if an operator has ordered this node over to that side.
     pub gives_way_to: Option<MemberId>,
+    /// It is empty, and asks to be admitted. A node that rebuilds its files asks only afterwards.
+    pub is_joining: bool,
 }
 
 /// The most that a node sends of images, in bytes a second. Zero means no limit.
@@ -81,7 +89,12 @@ pub enum Output {
     },
     /// Make an image of this node. Call [`Transfer::on_made`], then [`Transfer::on_stored`] for
     /// each chunk, or [`Transfer::on_broken`].
-    Make(ImageId),
+    ///
+    /// Without the log it is for joiners, and must have no other copy of a deleted value either.
+    Make {
+        image: ImageId,
+        with_log: bool,
+    },
     /// The same for an image of this node's changes, less the base. Call [`Transfer::on_last`]
     /// before its last chunk is stored, as must a node that fetches it.
     ///
@@ -147,6 +160,7 @@ pub struct Transfer {
     stuck: Option<Address>,
     accusation: Option<Accusation>,
     kept_side: KeptSide,
+    gathering: Gathering,
     /// As of the last search.
     neighbours: Vec<Address>,
     pacer: Pacer,
@@ -173,6 +187,7 @@ impl Transfer {
             stuck: None,
             accusation: None,
             kept_side: KeptSide::default(),
+            gathering: Gathering::default(),
             neighbours: Vec::new(),
             pacer: Pacer::new(budget),
             rng: fastrand::Rng::with_seed(seed),
@@ -235,6 +250,7 @@ impl Transfer {
         let takes_changes = !std::mem::take(&mut self.changes_failed) && !takes_any;
         fetch.held = (held.has_started(self.me) && takes_changes).then(|| held.base());
         (fetch.partial, fetch.stuck) = (self.partial.take(), self.stuck.take());
+        fetch.joiner = fetch.site.is_joining.then_some(self.me);
         self.fetch = Some(fetch);
         self.tick(now);
     }
@@ -339,9 +355,6 @@ impl Transfer {
 
     fn on_ask(&mut self, now: Micros, from: Address, ask: Ask, held: &FleetState) -> Message {
         self.waiting.remove(&from);
-        if ask.held.is_none() && ask.resume.is_none() {
-            self.own.iter_mut().chain(&mut self.fetched).for_each(|it| it.retire_if_outgrown(held));
-        }
         let helpers = if ask.far { self.helpers(held) } else { Vec::new() };
         if let Some((image, have)) = ask.resume {
             let is_own = self.own.as_ref().is_some_and(|own| own.id == image);
@@ -377,8 +390,18 @@ impl Transfer {
         if expelled || self.is_suspect || held.is_empty() || held.is_closed_out() {
             return Message::No;
         }
+        if let Some(joiner) = ask.joiner
+            && (!held.has_admitted(joiner)
+                || self.own.as_ref().is_some_and(|own| own.holds_up(now, from, &ask)))
+        {
+            return Message::NotYet;
+        }
         let unfit = |own: &mut Source| !own.suits(now, from, &ask) && own.feeds_none_but(from);
         self.out.extend(self.own.take_if(unfit).map(|own| Output::Drop(own.id)));
+        let is_new = self.own.is_none();
+        if is_new && ask.joiner.is_some() && !self.gathering.is_over(now, held.last_admission()) {
+            return Message::NotYet;
+        }
         let own = self.own.get_or_insert_with(|| {
             let id = self.rng.u64(..);
             let base = ask.held.as_ref().and_then(|asker| held.base_for(asker));
@@ -386,10 +409,11 @@ impl Transfer {
             let is_far_behind = ask.held.as_ref().is_some_and(|asker| held.is_far_ahead_of(asker));
             let or_pages = is_far_behind.then(|| self.pacer.rate(detours));
             let changes = |base| Output::MakeChanges { image: id, base, or_pages };
-            self.out.push_back(base.clone().map_or(Output::Make(id), changes));
+            let pages = Output::Make { image: id, with_log: ask.joiner.is_none() };
+            self.out.push_back(base.clone().map_or(pages, changes));
             Source::new(now, id, base)
         });
-        if own.suits(now, from, &ask) || own.feeds(from) {
+        if is_new || own.suits(now, from, &ask) || own.feeds(from) {
             own.admit(now, from, ask, &helpers)
         } else {
             Message::No
@@ -415,6 +439,7 @@ impl Transfer {
         }
         let useful = match plan {
             _ if offer.db_bytes == 0 || offer.db_bytes > offer.total_bytes => false,
+            _ if fetch.joiner.is_some_and(|me| !offer.suits_joiner(me)) => false,
             // A relay may offer an expelled node the image that it made itself.
             _ if self.own.as_ref().is_some_and(|own| own.id == offer.id) => false,
             // It would join the side that it has been ordered to leave, as a new member.
@@ -502,7 +527,7 @@ impl Transfer {
     pub fn make_pages(&mut self, image: ImageId) {
         if let Some(own) = self.own.as_mut().filter(|own| own.id == image) {
             own.base = None;
-            self.out.extend([Output::Drop(image), Output::Make(image)]);
+            self.out.extend([Output::Drop(image), Output::Make { image, with_log: true }]);
         }
     }
 

@@ -4,8 +4,8 @@ use super::pacer::Pacer;
 use super::places::Places;
 use super::stream::{Detour, Stream};
 use super::{Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs};
-use crate::fleet_state::{Base, FleetState};
-use crate::ids::{Address, HlcTimestamp, MILLI, Micros, SECOND};
+use crate::fleet_state::Base;
+use crate::ids::{Address, MILLI, Micros, SECOND};
 
 /// Even those who insist are turned away past this many.
 const MAX_CLIENTS: usize = 4;
@@ -135,24 +135,20 @@ impl Source {
         (now < self.fresh_until || is_repeat)
             && ask.avoid != Some(self.id)
             && self.base.iter().all(has_base)
+            && ask
+                .joiner
+                .is_none_or(|id| self.manifest.as_ref().is_some_and(|it| it.suits_joiner(id)))
+    }
+
+    /// Whether a joiner should wait for this image of pages to be made, or to make way for the next.
+    pub fn holds_up(&self, now: Micros, from: Address, ask: &Ask) -> bool {
+        let is_in_use = self.base.is_none() && !self.feeds_none_but(from);
+        is_in_use && !self.suits(now, from, ask) && !self.feeds(from)
     }
 
     /// Takes no new clients from now on.
     pub fn retire(&mut self) {
         self.fresh_until = 0;
-    }
-
-    /// Retires an idle image of pages once the node has `held` later writes, and a seal beyond
-    /// it. A joiner would replay those on top of it, and so keep what they deleted in the
-    /// free space of its file.
-    pub fn retire_if_outgrown(&mut self, held: &FleetState) {
-        let Some(imaged) = self.manifest.as_ref().map(|it| &it.fleet_state) else { return };
-        if (self.base.is_none() && self.is_whole() && !self.is_busy())
-            && held.prune_point() > imaged.clock()
-            && held.write_times().any(|(origin, time)| !imaged.holds(HlcTimestamp { time, origin }))
-        {
-            self.retire();
-        }
     }
 
     /// Whether `peer` is a client that still waits for the image to be made.

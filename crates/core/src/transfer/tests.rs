@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+mod joiners;
 mod links;
 
 use super::*;
@@ -28,6 +29,7 @@ fn good() -> Bytes {
 
 enum Happening {
     Start,
+    Admitted,
     Message(usize, Message),
     Made(ImageId),
     Packed(ImageId),
@@ -62,6 +64,8 @@ struct Net {
     slow_packers: Vec<usize>,
     /// Whether the nodes have yet to hear of the other empty ones.
     strangers: bool,
+    /// Whether they need to be admitted, which happens 50 ms after each has started.
+    are_joining: bool,
     /// Each chunk that was sent: from whom, to whom and when.
     sent: Vec<(usize, usize, Micros)>,
     /// For some nodes, the bytes a second of their link to other regions, and when it is free.
@@ -108,6 +112,7 @@ impl Net {
             offer_bytes: 0,
             slow_packers: Vec::new(),
             strangers: false,
+            are_joining: false,
             sent: Vec::new(),
             narrow: BTreeMap::new(),
         };
@@ -171,11 +176,15 @@ impl Net {
             region: self.nodes[at].region.to_string(),
             neighbours,
             gives_way_to: None,
+            is_joining: self.are_joining,
         };
         (donors.into_iter().map(address).collect(), site)
     }
 
     fn happen(&mut self, at: usize, happening: Happening) {
+        if self.are_joining && matches!(happening, Happening::Start) {
+            self.plan(50 * MILLI, at, Happening::Admitted);
+        }
         let start = matches!(happening, Happening::Start).then(|| self.surroundings(at));
         let (now, Node { transfer, held, tick_at, .. }) = (self.now, &mut self.nodes[at]);
         match happening {
@@ -201,6 +210,7 @@ impl Net {
                     },
                 );
             }
+            Happening::Admitted => self.admit(at),
             Happening::Packed(id) => transfer.on_stored(now, id, CHUNK),
             Happening::Tick => {
                 tick_at.take_if(|at| *at <= now);
@@ -218,7 +228,8 @@ impl Net {
                     let data = if self.rng.f64() < self.mangling { "bad".into() } else { good() };
                     self.send(at, to, Message::Chunk { image, index, data, route });
                 }
-                Output::Make(id) => {
+                Output::Make { image: id, with_log } => {
+                    assert_eq!(with_log, !self.are_joining);
                     self.made += 1;
                     self.plan(COPY, at, Happening::Made(id));
                     let pack = if self.slow_packers.contains(&at) { 10 * PACK } else { PACK };
@@ -226,7 +237,12 @@ impl Net {
                         .for_each(|n| self.plan(COPY + n * pack, at, Happening::Packed(id)));
                 }
                 Output::MakeChanges { .. } => unreachable!("the askers are empty"),
-                Output::Receive { .. } => node.stored = 0,
+                Output::Receive { manifest, .. } => {
+                    assert!(
+                        !self.are_joining || manifest.fleet_state.has_admitted(node.transfer.me)
+                    );
+                    node.stored = 0;
+                }
                 Output::Store { image, index, data } if data.len() == CHUNK => {
                     assert_eq!(index, node.stored);
                     node.stored += 1;
@@ -405,6 +421,7 @@ fn stray_messages_from_a_confused_peer_spoil_no_transfer() {
                     resume,
                     held: None,
                     helpers: vec![address(3)],
+                    joiner: None,
                 }),
                 1 => Message::Fetch { image, have: number, got: vec![rng.u64(..)] },
                 2 => Message::Chunk { image, index: number, data: good(), route: Route::default() },
@@ -471,10 +488,19 @@ fn an_expelled_node_does_not_take_its_own_image_back_from_a_relay() {
     let (_, site) = net.surroundings(0);
     let Node { transfer, held, .. } = &mut net.nodes[0];
     let (region, avoid, resume, helpers) = Default::default();
-    let ask =
-        Ask { region, far: false, relay: false, insist: false, avoid, resume, held: None, helpers };
+    let ask = Ask {
+        region,
+        far: false,
+        relay: false,
+        insist: false,
+        avoid,
+        resume,
+        held: None,
+        helpers,
+        joiner: None,
+    };
     transfer.on_message(0, address(1), Message::Ask(ask), held);
-    let Some(Output::Make(own)) = transfer.poll() else { panic!("it made no image") };
+    let Some(Output::Make { image: own, .. }) = transfer.poll() else { panic!("it made no image") };
     transfer.set_state(State::Expelled);
     for (now, id) in [(0, own), (SECOND, !own)] {
         transfer.start(now, vec![address(1)], site.clone(), true, held);
@@ -491,9 +517,19 @@ fn an_ask_that_crosses_its_offer_does_not_end_the_image_of_a_donor_that_has_just
     let Node { mut transfer, held, .. } = Net::new(&[0], 1, 0, 0).nodes.remove(0);
     let (region, avoid, resume, helpers) = Default::default();
     let (far, relay, insist) = (true, false, false);
-    let ask = Message::Ask(Ask { region, far, relay, insist, avoid, resume, held: None, helpers });
+    let ask = Message::Ask(Ask {
+        region,
+        far,
+        relay,
+        insist,
+        avoid,
+        resume,
+        held: None,
+        helpers,
+        joiner: None,
+    });
     transfer.on_message(0, address(1), ask.clone(), &held);
-    let Some(Output::Make(image)) = transfer.poll() else { panic!("it makes no image") };
+    let Some(Output::Make { image, .. }) = transfer.poll() else { panic!("it makes no image") };
     transfer.on_made(MILLI, Manifest::of_pages(image, held.clone(), 1, 1));
     transfer.on_finished(image + 1, false);
     transfer.on_message(2 * MILLI, address(1), ask, &held);

@@ -103,7 +103,9 @@ impl<'scope> Snapshots<'scope, '_> {
         self.phases.whole = Instant::now();
         let image = match receiving.finish() {
             (Pages::Staged(staged), recent) => Received { staged, recent },
-            (Pages::Grafted(direct_install), recent) => {
+            (Pages::Grafted(direct_install), mut recent) => {
+                // A donor of 0.5.0 sends a joiner its log too, with any deleted values in it.
+                recent.retain(|_| !self.is_joining);
                 return self.spawn("snapshot-merge", move || {
                     let outcome = adopt::finish(context, donor, *direct_install, recent);
                     context.run.tell_snapshots(Input::Merged(id, outcome));

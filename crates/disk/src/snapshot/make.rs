@@ -13,13 +13,14 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::Address;
 use meshrow_core::mapped;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest, Message, Route};
-use meshrow_store::{Blanked, PageSnapshot};
+use meshrow_store::{Blanked, Database, PageSnapshot};
 
 use super::chunk_spool::Packer;
 use super::moment::Moment;
 use super::spare::Spare;
 use super::{Context, Input};
 use crate::Error;
+use crate::client::replies;
 
 /// How much of the log goes along, so that the receiver can serve peers that are a little behind.
 const RECENT_LOG: usize = 4 << 20;
@@ -41,7 +42,7 @@ struct Plain {
 
 impl Plain {
     fn pack(&self, packer: &mut Packer, buffer: &mut Vec<u8>, index: u64) -> io::Result<Bytes> {
-        let (start, db_bytes) = (index * CHUNK_BYTES as u64, self.pages.bytes());
+        let (start, db_bytes) = (index * CHUNK_BYTES as u64, self.blanked.bytes());
         buffer.resize(db_bytes.saturating_sub(start).min(CHUNK_BYTES as u64) as usize, 0);
         self.blanked.read(start, buffer)?;
         let tail = self.tail.get(start.saturating_sub(db_bytes) as usize..).unwrap_or_default();
@@ -51,9 +52,13 @@ impl Plain {
 }
 
 /// Makes an image, and carries out orders for its chunks until their sender is dropped.
-pub fn serve(context: &Context, id: ImageId, orders: &Receiver<Order>) -> Result<(), Error> {
+pub fn serve(
+    context: &Context,
+    (id, with_log): (ImageId, bool),
+    orders: &Receiver<Order>,
+) -> Result<(), Error> {
     let began = Instant::now();
-    let (plain, manifest) = begin(context, id)?;
+    let (plain, manifest) = begin(context, id, with_log)?;
     let (pages, chunks, megabytes) =
         (plain.pages.clone(), manifest.chunks(), manifest.total_bytes / 1_000_000);
     tracing::info!("made snapshot {id:016x} of {megabytes} MB in {:.1?}", began.elapsed());
@@ -97,15 +102,27 @@ pub fn serve(context: &Context, id: ImageId, orders: &Receiver<Order>) -> Result
     }
 }
 
-fn begin(context: &Context, id: ImageId) -> Result<(Plain, Manifest), Error> {
+fn begin(context: &Context, id: ImageId, with_log: bool) -> Result<(Plain, Manifest), Error> {
     let Moment { pages, fleet_state, .. } = Moment::take(context.run)?;
-    let tail = recent_log(context.log, &fleet_state);
-    let (db_bytes, total_bytes) = (pages.bytes(), pages.bytes() + tail.len() as u64);
-    let blanked = Blanked::new(pages.clone())?;
+    let (blanked, tail) = match with_log {
+        true => (Blanked::new(pages.clone())?, recent_log(context.log, &fleet_state)),
+        false => (without_replies(context, pages.clone())?, Vec::new()),
+    };
+    let (db_bytes, total_bytes) = (blanked.bytes(), blanked.bytes() + tail.len() as u64);
     Ok((
         Plain { id, pages, blanked, tail },
         Manifest::of_pages(id, fleet_state, db_bytes, total_bytes),
     ))
+}
+
+/// A saved reply may have values that have since been deleted, and no other node has a use for it.
+fn without_replies(context: &Context, pages: Arc<PageSnapshot>) -> Result<Blanked, Error> {
+    let mut fork = Database::fork(pages, &context.dir.scratch())?;
+    fork.connection().pragma_update(None, "secure_delete", true)?;
+    fork.begin()?;
+    replies::forget_all(fork.connection())?;
+    fork.commit()?;
+    Ok(fork.into_blanked()?)
 }
 
 /// The newest encoded transactions that `fleet_state` holds, in log order, each after its length.

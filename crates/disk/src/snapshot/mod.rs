@@ -107,6 +107,8 @@ struct Snapshots<'scope, 'env> {
     state: State,
     /// Whether the image that is being taken replaces this node's state.
     replaces: bool,
+    /// See [`Site::is_joining`].
+    is_joining: bool,
     installing: Option<ImageId>,
     /// What the last image that was accepted holds.
     offered: FleetState,
@@ -131,6 +133,7 @@ pub fn run(context: &Context, inputs: Receiver<Input>) {
             merge: None,
             state: State::Waiting,
             replaces: false,
+            is_joining: false,
             installing: None,
             offered: FleetState::default(),
             load: Load::new(),
@@ -175,7 +178,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         let (now, shared) = (self.now(), &self.context.run.shared);
         match input {
             Input::Start { donors, expelled, site } => {
-                self.phases = Phases::new();
+                (self.phases, self.is_joining) = (Phases::new(), site.is_joining);
                 self.leftover.iter().for_each(|leftover| self.transfer.resume(leftover.partial));
                 self.transfer.start(
                     now,
@@ -249,7 +252,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
                     None => {}
                 }
             }
-            Output::Make(image) => self.make(image),
+            Output::Make { image, with_log } => self.make(image, with_log),
             Output::MakeChanges { image, base, or_pages } => {
                 let begun = self.make_changes(image, base, or_pages);
                 begun.unwrap_or_else(|error| self.give_up(image, "make", &error));
@@ -286,11 +289,11 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         image
     }
 
-    fn make(&mut self, id: ImageId) {
+    fn make(&mut self, id: ImageId, with_log: bool) {
         let (context, (orders, taken)) = (self.context, mpsc::channel());
         self.own.insert(id, orders);
         self.spawn("snapshot-make", move || {
-            if let Err(error) = make::serve(context, id, &taken) {
+            if let Err(error) = make::serve(context, (id, with_log), &taken) {
                 context.run.tell_snapshots(Input::MakeFailed(id, error));
             }
         });
@@ -343,7 +346,8 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     fn report(&mut self) {
         let mut stats = self.context.run.shared.stats.lock();
         let before = stats.catch_up.take();
-        stats.catch_up = self.transfer.progress(self.now()).map(|progress| CatchUp { progress });
+        let (progress, is_joining) = (self.transfer.progress(self.now()), self.is_joining);
+        stats.catch_up = progress.map(|progress| CatchUp { progress, is_joining });
         if let Some(catch_up) = stats.catch_up.filter(|catch_up| catch_up.is_under_way())
             && (self.reported_at.elapsed() >= REPORT_EVERY || catch_up.is_new_stage(before))
         {

@@ -9,6 +9,7 @@ use meshrow_core::transfer::Progress;
 #[derive(Clone, Copy, Debug)]
 pub struct CatchUp {
     pub progress: Progress,
+    pub(super) is_joining: bool,
 }
 
 impl CatchUp {
@@ -34,6 +35,12 @@ impl fmt::Display for CatchUp {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let megabytes = |bytes: u64| bytes.div_ceil(1_000_000);
         match self.progress {
+            Progress::Looking if self.is_joining => write!(
+                f,
+                "waiting for a snapshot, which peers give once a majority of the voters has admitted \
+                 it; if most of them are gone for good, run `meshrow member retire LOST_VOTER \
+                 --force` on a member"
+            )?,
             Progress::Looking => write!(f, "waiting for a peer to give a snapshot")?,
             Progress::Fetching { from, done, total: 0, .. } => {
                 write!(f, "merging changes from {from}: {} MB so far", megabytes(done))?;
@@ -89,7 +96,14 @@ mod tests {
     fn the_estimate_holds_no_guess_at_the_install() {
         let (from, total) = ("127.0.0.1:7481".parse().unwrap(), 8_000_000_000);
         let progress = Progress::Fetching { from, done: total - 1, total, left: Some(100_000) };
-        assert!(CatchUp { progress }.to_string().ends_with("about 1 s left to fetch"));
-        assert_eq!(CatchUp { progress: Progress::Installing { total } }.time_left(), None);
+        assert!(
+            CatchUp { progress, is_joining: false }
+                .to_string()
+                .ends_with("about 1 s left to fetch")
+        );
+        assert_eq!(
+            CatchUp { progress: Progress::Installing { total }, is_joining: false }.time_left(),
+            None
+        );
     }
 }

@@ -260,7 +260,7 @@ fn sound_nodes_refuse_nothing_beside_conflicts_large_writes_column_changes_and_c
 
 #[test]
 #[ignore = "needs the previous release's program"]
-fn the_previous_release_counts_as_a_side_and_is_never_helped_to_overwrite_a_row() {
+fn the_previous_release_is_never_helped_to_overwrite_a_row_and_refuses_it_once_upgraded() {
     let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("meshrow");
@@ -278,8 +278,7 @@ fn the_previous_release_counts_as_a_side_and_is_never_helped_to_overwrite_a_row(
     fleet.heal().unwrap();
     assert_none_refuses(&fleet.all());
     assert_eq!(fleet.n(0).rows(ALL), json!([[1, "wrong"], [2, 2]]));
-    // Only the earlier release's word makes this a tie.
-    damage(&fleet, &[1], WRONG);
-    await_refusals(&fleet, &[1, 2, 3]);
     assert_eq!(counter(&fleet.n(0), "rows_mended"), 0);
+    damage(&fleet, &[0], "");
+    await_refusals(&fleet, &[0]);
 }

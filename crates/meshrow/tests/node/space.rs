@@ -392,61 +392,76 @@ fn backups_and_joiners_get_no_deleted_or_overwritten_values() {
     assert_eq!(digest(&joiner.http), digest(http));
     assert_eq!(digest(&start(&restored, &[]).http), digest(http));
     assert!(joiner.terminate().success());
-    assert_eq!(remnants(&dir.path().join("b/data.db")), 0);
+    assert_no_file_has_remnants(&dir.path().join("b"));
     assert!(remnants(&file_of(http)) > 0);
 }
 
-/// The joiner has stopped, and its directory is `b` in the result.
-fn join_just_after_a_delete() -> tempfile::TempDir {
+fn assert_no_file_has_remnants(dir: &Path) {
+    for path in dir.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        match path.is_dir() {
+            true => assert_no_file_has_remnants(&path),
+            false => assert_eq!(remnants(&path), 0, "{}", path.display()),
+        }
+    }
+}
+
+/// It is killed once it has this many rows, so that it tidies nothing.
+fn assert_joiner_gets_no_remnants(dir: &Path, donor: &Process, rows: u64) {
+    let secret = format!("--secret-file={}", dir.join("a/secret").display());
+    let joiner = start(&dir.join("late"), &["--name=late", "--seed", &donor.peer, &secret]);
+    assert_eq!(joiner.http.count(), rows);
+    drop(joiner);
+    assert_no_file_has_remnants(&dir.join("late"));
+}
+
+#[test]
+fn a_node_that_joins_just_after_a_delete_has_the_values_in_none_of_its_files() {
     let dir = tempfile::tempdir().unwrap();
     let donor = start(&dir.path().join("a"), &[]);
     donor.http.migrate(ITEMS).ok();
     write_and_remove_secrets(&donor.http, 300);
-    let secret = format!("--secret-file={}", dir.path().join("a/secret").display());
-    let mut joiner = start(&dir.path().join("b"), &["--name=b", "--seed", &donor.peer, &secret]);
-    assert_eq!(joiner.http.count(), 100);
-    assert!(joiner.terminate().success());
-    dir
+    assert_joiner_gets_no_remnants(dir.path(), &donor, 100);
 }
 
 #[test]
-fn a_node_that_joins_before_the_first_seal_gets_no_deleted_values_in_its_file() {
-    let dir = join_just_after_a_delete();
-    assert_eq!(remnants(&dir.path().join("b/data.db")), 0);
+fn a_joiner_gets_no_deleted_value_that_its_donor_keeps_in_the_reply_to_a_keyed_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let donor = start(&dir.path().join("a"), &[]);
+    donor.http.migrate(ITEMS).ok();
+    for id in 0..300 {
+        let sql = format!("INSERT INTO items VALUES ({id}, 'sec' || 'ret') RETURNING value");
+        donor.http.write_keyed(&meshrow_client::new_key(), "", &sql).ok();
+    }
+    donor.http.write("DELETE FROM items").ok();
+    assert_joiner_gets_no_remnants(dir.path(), &donor, 0);
 }
 
 #[test]
 fn a_later_joiner_gets_no_deleted_values_from_the_image_of_an_early_one() {
     let dir = tempfile::tempdir().unwrap();
     let donor = start(&dir.path().join("a"), &[]);
-    let secret = format!("--secret-file={}", dir.path().join("a/secret").display());
-    let join =
-        |name| start(&dir.path().join(name), &["--name", name, "--seed", &donor.peer, &secret]);
     donor.http.migrate(ITEMS).ok();
     let value = "replace(hex(zeroblob(5 + i % 40)), '00', iif(i % 3, 'secret', 'public'))";
     donor.http.write(&format!("{} INSERT INTO items SELECT i, {value} FROM n", numbers(300))).ok();
-    let early = join("b");
+    let secret = format!("--secret-file={}", dir.path().join("a/secret").display());
+    let _early = start(&dir.path().join("b"), &["--name=b", "--seed", &donor.peer, &secret]);
     donor.http.write("DELETE FROM items WHERE id % 3 > 0").ok();
-    let deleted_at =
-        donor.http.get("/v1/history").ok()["transactions"][0]["time"].as_u64().unwrap();
-    for node in [&donor.http, &early.http] {
-        eventually("the delete is sealed", || {
-            node.status()["prune_point"].as_u64() >= Some(deleted_at)
-        });
-    }
-    let mut late = join("c");
-    assert_eq!(late.http.count(), 100);
-    assert!(late.terminate().success());
-    assert_eq!(remnants(&dir.path().join("c/data.db")), 0);
+    assert_joiner_gets_no_remnants(dir.path(), &donor, 100);
 }
 
 #[test]
-#[should_panic(expected = "its log has deleted values")]
-fn known_issue_that_a_joiners_log_has_values_that_were_deleted_before_it_came() {
-    let dir = join_just_after_a_delete();
-    let files = dir.path().join("b/log").read_dir().unwrap();
-    let found: usize = files.map(|file| remnants(&file.unwrap().path())).sum();
-    assert_eq!(found, 0, "its log has deleted values");
+fn nodes_that_join_together_share_images() {
+    let fleet = TestFleet::up(1, 1);
+    write_and_remove_secrets(&fleet.n(0), 3000);
+    fleet.add(20, None).unwrap();
+    let counts =
+        fleet.all().into_iter().map(|it| it.status()["counters"]["snapshots_made"].clone());
+    let made: u64 = counts.map(|it| it.as_u64().unwrap()).sum();
+    assert!(made <= 5, "{made} images");
+    for node in &fleet.nodes().unwrap()[1..] {
+        fleet.kill(&node.name).unwrap();
+        assert_no_file_has_remnants(&node.dir);
+    }
 }
 
 #[test]

@@ -10,21 +10,12 @@ use crate::harness::{BINARY, Http, eventually};
 use crate::mixed::await_new_format;
 use crate::released::Released;
 
-/// 0.3.0 left n0 with another spelling of a key of zero than its peers. Format 6 converts theirs, but
-/// the audit may find the difference first, and n0 then refuses the table until a side is chosen.
+/// 0.3.0 left n0 with another spelling of a key of zero than its peers, until format 6 converts it.
 fn start(released: &Released) -> (Fleet, Vec<Http>) {
     let (fleet, nodes) = released.prepare(&[]);
     released.launch(&fleet, "n0,n1,n2", BINARY);
-    nodes[1..].iter().for_each(Http::await_health);
-    await_new_format(&nodes);
-    for node in &nodes[1..] {
-        assert_eq!(node.rows("SELECT typeof(k), v FROM zero"), json!([["integer", 2]]));
-    }
-    if nodes[0].query("", "SELECT * FROM zero").body.contains("refuses the table zero") {
-        let choose = ["choose", "n1", "zero", "--url", &nodes[1].url];
-        assert!(Command::new(BINARY).args(choose).status().unwrap().success());
-    }
     nodes.iter().for_each(Http::await_health);
+    await_new_format(&nodes);
     (fleet, nodes)
 }
 

@@ -85,6 +85,12 @@ impl Database {
         Self::over(still, scratch)
     }
 
+    /// A fork's pages as they are now, for sending. Pages that it has freed keep their bytes, unless
+    /// it had `secure_delete` on.
+    pub fn into_blanked(self) -> Result<crate::Blanked> {
+        Ok(crate::Blanked::over(self.pages()?)?)
+    }
+
     /// Makes a scratch file into a fork, which keeps track of the pages that it changes from now on.
     pub fn into_fork(self) -> Result<Self> {
         if self.fork.is_some() { Ok(self) } else { Ok(self.freeze()?.1) }

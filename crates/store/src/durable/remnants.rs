@@ -10,12 +10,13 @@ use foldhash::HashMap;
 use meshrow_pages::{LoosePage, Trunk, header, tree_pages};
 
 use super::PageSnapshot;
+use super::publication::Pages;
 
 const LOT_BYTES: usize = 256 << 10;
 
 /// A still's pages, with nothing in them but what is in use.
 pub struct Blanked {
-    still: Arc<PageSnapshot>,
+    still: Arc<dyn Pages>,
     usable: usize,
     /// By each page's number.
     is_in_tree: Vec<bool>,
@@ -31,11 +32,28 @@ pub(super) fn link(page: &[u8]) -> u32 {
 impl Blanked {
     /// Reads the pages in use once, since only a long value's owner says where it ends.
     pub fn new(still: Arc<PageSnapshot>) -> io::Result<Self> {
-        let (first, size) = (still.page(1)?, still.page_bytes() as usize);
+        Self::over(still)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.still.bytes()
+    }
+
+    pub(crate) fn over(still: Arc<dyn Pages>) -> io::Result<Self> {
+        let size = still.page_bytes() as usize;
+        let read = |page: u32| {
+            let (offset, mut bytes) =
+                (u64::from(page.wrapping_sub(1)) * size as u64, vec![0; size]);
+            if offset >= still.bytes() {
+                return Err(io::Error::other(format!("the file has no page {page}")));
+            }
+            still.read(offset, &mut bytes).map(|()| bytes)
+        };
+        let first = read(1)?;
         let (pages, in_lot) = (still.bytes() as usize / size, LOT_BYTES / size);
         let usable = size - header::get(&first, header::RESERVED) as usize;
-        let is_in_tree = tree_pages(pages, |page| Ok(still.page(page)?[..usable].into()))?;
-        let (mut lots, mut values) = (Lots::new(&still), Vec::new());
+        let is_in_tree = tree_pages(pages, |page| Ok(read(page)?[..usable].into()))?;
+        let (mut lots, mut values) = (Lots::new(&*still), Vec::new());
         for (lot, marks) in
             is_in_tree[1..].chunks(in_lot).enumerate().filter(|it| it.1.contains(&true))
         {
@@ -55,7 +73,7 @@ impl Blanked {
         }
         let mut trunk = header::get(&first, header::FIRST_TRUNK);
         while trunk > 0 && !used.contains_key(&trunk) {
-            let page = still.page(trunk)?;
+            let page = read(trunk)?;
             used.insert(std::mem::replace(&mut trunk, link(&page)), Trunk(&page).used_bytes());
         }
         Ok(Self { still, usable, is_in_tree, used })
@@ -87,13 +105,13 @@ impl Blanked {
 
 /// Reads many pages at a time, and remembers their [`link`]s.
 struct Lots<'s> {
-    still: &'s PageSnapshot,
+    still: &'s dyn Pages,
     links: HashMap<usize, Box<[u32]>>,
     bytes: Vec<u8>,
 }
 
 impl<'s> Lots<'s> {
-    fn new(still: &'s PageSnapshot) -> Self {
+    fn new(still: &'s dyn Pages) -> Self {
         Self { still, links: HashMap::default(), bytes: Vec::new() }
     }
 

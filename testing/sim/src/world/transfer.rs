@@ -140,7 +140,7 @@ impl World {
                 let data = if damaged { Bytes::new() } else { chunk(image, index) };
                 self.carry(host, to, &Message::Chunk { image, index, data, route });
             }
-            Output::Make(image) => self.make_image(host, image, None),
+            Output::Make { image, .. } => self.make_image(host, image, None),
             Output::MakeChanges { image, or_pages: Some(_), .. } if image % 2 == 0 => {
                 self.run_mut(host).snapshots.transfer.make_pages(image)
             }

@@ -25,6 +25,10 @@ impl Startup {
         self.join_at = Micros::MAX;
     }
 
+    pub fn may_join(&self) -> bool {
+        self.join_at != Micros::MAX
+    }
+
     pub fn give_up_joining(&mut self) -> bool {
         if self.join_at == 0 {
             self.join_at = Micros::MAX;

@@ -296,7 +296,13 @@ fn a_node_that_steps_down_during_a_fetch_takes_the_next_offer() {
     let [donor, node, _] = fleet();
     let (from, address) = (member_info(donor.id).address, member_info(node.id).address);
     let mut transfer = Transfer::new(node.id, Budget::default(), 0);
-    let site = Site { address, region: String::new(), neighbours: vec![from], gives_way_to: None };
+    let site = Site {
+        address,
+        region: String::new(),
+        neighbours: vec![from],
+        gives_way_to: None,
+        is_joining: false,
+    };
     transfer.start(0, vec![from], site, false, &node.fleet_state);
     transfer.tick(0);
     transfer.set_state(State::Expelled);

@@ -57,7 +57,7 @@ impl Run {
 impl Audit<'_> {
     pub(super) fn obey(&mut self, order: Order) -> Result<Outcome, Error> {
         if !self.is_active() {
-            return Err(failure("it is not ready"));
+            return Err(failure("it is not ready, or the fleet has yet to switch to format 6"));
         }
         match order {
             Order::Accept { table } => self.accept(table).map(|()| Outcome::default()),

@@ -4,7 +4,7 @@ use meshrow_core::rows::{RowVersions, TableId, Value};
 use meshrow_schema::Catalog;
 use meshrow_store::{Bound, Ranges, Readers};
 use rusqlite::Connection;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::shown::{Shown, show};
 use crate::{Error, Run};
@@ -36,25 +36,11 @@ impl Subject {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    Question {
-        id: u64,
-        subject: Subject,
-        question: Question,
-        /// It ends the frame, and 0.5.0 neither sends nor reads it. That release overwrites its rows
-        /// on its peers' word, so it is told nothing.
-        #[serde(deserialize_with = "false_if_absent")]
-        only_detects: bool,
-    },
+    Question(u64, Subject, Question),
     Answer(u64, Option<Answer>),
-    /// Only 0.5.0 sends it.
-    ReadLog,
     /// On these rows, the sender has found the receiver's side not to be the larger. The receiver
-    /// counts for itself. 0.5.0 drops it.
+    /// counts for itself.
     Warning(Subject, Vec<Key>),
-}
-
-fn false_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(rest).unwrap_or(false))
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,7 +68,7 @@ pub enum Answer {
         sums: Vec<u64>,
     },
     List(Vec<(u64, Key)>),
-    /// The rows, and then their encoded versions. 0.5.0 ends the frame with more, which is not read.
+    /// The rows, and then their encoded versions.
     Show(Vec<Shown>, Vec<Option<Vec<u8>>>),
 }
 
@@ -193,36 +179,4 @@ pub fn answer(
             .on_writer(move |writer| Ok(show(&mut writer.replica, subject, &keys, with_rows)))?
             .map(Answer::showing),
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[derive(Debug, Serialize, Deserialize)]
-    enum Released {
-        Question(u64, Subject, Question),
-    }
-
-    #[test]
-    fn questions_pass_both_ways_between_releases_and_say_which_one_asks() {
-        let subject = Subject { schema: 3, table: 1 };
-        for question in [
-            Question::Sums { after: vec![7.into()] },
-            Question::List { after: Vec::new(), until: Vec::new(), buckets: 1 },
-            Question::Show { keys: vec![vec![7.into()]], with_rows: true },
-        ] {
-            let old = postcard::to_stdvec(&Released::Question(1, subject, question.clone()));
-            let new = Message::Question { id: 1, subject, question, only_detects: true };
-            let (old, new) = (old.unwrap(), postcard::to_stdvec(&new).unwrap());
-            assert!(new.starts_with(&old) && postcard::from_bytes::<Released>(&new).is_ok());
-            for (frame, is_new) in [(old, false), (new, true)] {
-                let Ok(Message::Question { only_detects, .. }) = postcard::from_bytes(&frame)
-                else {
-                    panic!("it is no question");
-                };
-                assert_eq!(only_detects, is_new);
-            }
-        }
-    }
 }

@@ -105,8 +105,13 @@ pub fn run(run: &Run, inputs: Receiver<Input>) {
 }
 
 impl Audit<'_> {
+    /// Before format 6 it neither asks nor answers. The switch rewrites some values under the same
+    /// versions, and 0.5.0 would overwrite its rows on this node's word.
     fn is_active(&self) -> bool {
-        !self.stopped && self.run.shared.is_ready.load(Relaxed)
+        let shared = &self.run.shared;
+        !self.stopped
+            && shared.is_ready.load(Relaxed)
+            && shared.committed.lock().fleet_state.has_format_6()
     }
 
     /// A file whose structure is broken is rebuilt from a peer's.
@@ -230,7 +235,7 @@ impl Audit<'_> {
         question: Question,
     ) -> HashMap<Address, Option<Answer>> {
         let (id, deadline) = (fastrand::u64(..1 << 28), Instant::now() + ANSWER_TIME);
-        let question = Message::Question { id, subject, question, only_detects: true };
+        let question = Message::Question(id, subject, question);
         peers.iter().for_each(|peer| self.send(*peer, &question));
         let mut answers = HashMap::new();
         while answers.len() < peers.len() && !self.stopped && Instant::now() < deadline {
@@ -282,10 +287,7 @@ impl Audit<'_> {
         match postcard::from_bytes(frame).ok()? {
             Message::Answer(id, answer) => return Some((from, id, answer)),
             _ if !self.is_active() => {}
-            Message::Question { id, only_detects: false, .. } => {
-                self.send(from, &Message::Answer(id, None));
-            }
-            Message::Question { id, subject, question, .. } => {
+            Message::Question(id, subject, question) => {
                 let answer = message::answer(self.run, &self.readers, subject, question);
                 let answer = answer.map_err(|error| self.on_error(error)).unwrap_or_default();
                 self.send(from, &Message::Answer(id, answer));
@@ -294,7 +296,6 @@ impl Audit<'_> {
                 self.warnings.retain(|it| it.0.table != subject.table);
                 self.warnings.push((subject, keys));
             }
-            Message::ReadLog => {}
         }
         None
     }

@@ -219,7 +219,10 @@ impl Client {
         }
         let keyed = WriteOptions { idempotency_key: Some(new_key()), ..options.clone() };
         match self.execute_with(statements, &keyed).await {
-            Err(error) if error.code() == Some(Code::Conflict) => {
+            // A conflict that names a statement is no refusal of the key.
+            Err(Error::Node { error, .. })
+                if error.code == Code::Conflict && error.statement.is_none() =>
+            {
                 self.execute_with(statements, options).await
             }
             Err(error) if error.may_have_committed() => {

@@ -66,3 +66,11 @@ async fn another_kind_of_server_is_named_as_such() {
     assert!(error.to_string().contains("does not reply like a Meshrow node"), "{error}");
     assert!(matches!(Client::new("postgresql://localhost"), Err(Error::Url(_))));
 }
+
+#[tokio::test]
+async fn a_missed_count_is_not_sent_again_without_its_key() {
+    let reply = "HTTP/1.1 409 X\r\n\r\n{\"error\":\"x\",\"code\":\"conflict\",\"statement\":0}";
+    let (client, mut options) = (replying(reply.into()).await, Default::default());
+    let error = client.execute_keyed(&["DELETE".into()], &mut options).await.unwrap_err();
+    assert_eq!(error.code(), Some(Code::Conflict));
+}

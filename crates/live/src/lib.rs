@@ -226,7 +226,7 @@ impl Checked {
         };
         // The sandbox judges the statement and its parameters without running it.
         let sql = statement.sql[first.offset..].to_owned();
-        let explain = Statement { sql: format!("EXPLAIN {sql}"), params: statement.params };
+        let explain = Statement::with_params(format!("EXPLAIN {sql}"), statement.params);
         let deadline = Instant::now() + Duration::from_secs(60);
         // Its errors would tell of any table, so the grants come first.
         readers.schema()?.convert_for(&explain, caller)?;

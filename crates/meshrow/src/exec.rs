@@ -21,6 +21,9 @@ pub struct Args {
     file: Option<PathBuf>,
     #[command(flatten)]
     flags: StatementFlags,
+    /// Write nothing unless each statement changes this many rows, as in 1 or 1,any,0
+    #[arg(long, value_name = "COUNTS", value_delimiter = ',', value_parser = parse_count)]
+    expect_rows: Vec<Count>,
     /// Wait until two other peers have saved the write
     #[arg(long)]
     strict: bool,
@@ -40,6 +43,17 @@ pub struct Args {
     target: Target,
 }
 
+/// The rows that one statement must change, if that matters.
+#[derive(Clone, Copy)]
+struct Count(Option<u64>);
+
+fn parse_count(text: &str) -> Result<Count, &'static str> {
+    match text.trim() {
+        "any" => Ok(Count(None)),
+        number => number.parse().map(|it| Count(Some(it))).map_err(|_| "give a number or `any`"),
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let texts = match &args.file {
         Some(path) => vec![read_text(path)?],
@@ -57,6 +71,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.flags.has_params() && (script.statements.len() > 1 || script.has_ddl) {
         bail!("parameters need exactly one statement, and a schema change takes none");
     }
+    if !args.expect_rows.is_empty() {
+        ensure!(!script.has_ddl, "nothing was run: a schema change takes no --expect-rows");
+        ensure!(
+            args.expect_rows.len() == script.statements.len(),
+            "nothing was run: --expect-rows needs a number or `any` for each of the {}",
+            count(script.statements.len() as u64, "statement")
+        );
+    }
     let mut options = WriteOptions {
         after: args.after.clone(),
         strict: (args.strict || args.other_region).then_some(true),
@@ -68,7 +90,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let reply = if script.has_ddl {
             client.migrate_as_write(&script.statements, &options).await
         } else {
-            let bound: Vec<_> = script.statements.iter().map(|sql| args.flags.bind(sql)).collect();
+            let mut bound = Vec::from_iter(script.statements.iter().map(|it| args.flags.bind(it)));
+            for (statement, Count(rows)) in bound.iter_mut().zip(&args.expect_rows) {
+                statement.expect_rows = *rows;
+            }
             client.execute_keyed(&bound, &mut options).await
         };
         let reply = reply.map_err(|it| explain(it, options.idempotency_key.as_deref()))?;

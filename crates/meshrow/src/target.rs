@@ -69,10 +69,10 @@ impl StatementFlags {
 
     pub fn bind(&self, sql: &str) -> Statement {
         let texts = || Params::Positional(self.param.iter().map(|it| it.as_str().into()).collect());
-        Statement {
-            sql: meshrow_schema::lexer::with_line_feeds(sql),
-            params: self.params.clone().unwrap_or_else(texts),
-        }
+        Statement::with_params(
+            meshrow_schema::lexer::with_line_feeds(sql),
+            self.params.clone().unwrap_or_else(texts),
+        )
     }
 }
 

@@ -6,20 +6,24 @@ use std::marker::PhantomData;
 
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::ser::SerializeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::Value;
 use crate::value::Plain;
+use crate::{ApiError, Code, StatementResult, Value};
 
 /// SQLite's own limit.
 const MAX_PARAMETERS: usize = 32_766;
 
 /// Reads from `"sql"`, `["sql", [values]]`, `["sql", {named}]` or
-/// `{"query": "sql", "params": [values]}` (or `"named_params": {named}`).
+/// `{"query": "sql", "params": [values]}` (or `"named_params": {named}`). The last may add
+/// `"expect_rows"`.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Statement {
     pub sql: String,
     pub params: Params,
+    /// See [`Statement::expecting`].
+    pub expect_rows: Option<u64>,
 }
 
 /// The values bound to a statement.
@@ -56,7 +60,33 @@ impl Statement {
     }
 
     pub fn new(sql: impl Into<String>, params: impl IntoIterator<Item = Value>) -> Self {
-        Self { sql: sql.into(), params: Params::Positional(params.into_iter().collect()) }
+        Self::with_params(sql, Params::Positional(params.into_iter().collect()))
+    }
+
+    pub fn with_params(sql: impl Into<String>, params: Params) -> Self {
+        Self { sql: sql.into(), params, expect_rows: None }
+    }
+
+    /// Makes its transaction fail with [`Code::Conflict`], and write nothing, unless it changes this
+    /// many rows. For a `SELECT`, the rows that it returns count. Only one node's copy is judged.
+    #[must_use]
+    pub fn expecting(self, rows: u64) -> Self {
+        Self { expect_rows: Some(rows), ..self }
+    }
+
+    /// Fails if this result of it is not what it [expects](Self::expecting).
+    pub fn check(&self, result: &StatementResult) -> Result<(), ApiError> {
+        let Some(expected) = self.expect_rows else { return Ok(()) };
+        let found = match (result.rows_affected, &result.rows) {
+            (0, Some(returned)) => returned.len() as u64,
+            (changed, _) => changed,
+        };
+        if found == expected {
+            return Ok(());
+        }
+        let error =
+            format!("nothing was written: `expect_rows` is {expected}, but the count was {found}");
+        Err(ApiError::new(Code::Conflict, error))
     }
 }
 
@@ -74,7 +104,14 @@ impl From<String> for Statement {
 
 impl Serialize for Statement {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.params.is_empty() {
+        if let Some(rows) = self.expect_rows {
+            let is_named = matches!(self.params, Params::Named(_));
+            let mut map = serializer.serialize_map(Some(3))?;
+            map.serialize_entry("query", &self.sql)?;
+            map.serialize_entry(if is_named { "named_params" } else { "params" }, &self.params)?;
+            map.serialize_entry("expect_rows", &rows)?;
+            map.end()
+        } else if self.params.is_empty() {
             self.sql.serialize(serializer)
         } else {
             (&self.sql, &self.params).serialize(serializer)
@@ -127,6 +164,7 @@ struct Verbose {
     query: String,
     params: Option<Params>,
     named_params: Option<Params>,
+    expect_rows: Option<u64>,
 }
 
 struct StatementVisitor<V>(PhantomData<V>);
@@ -143,13 +181,13 @@ impl<'de, V: Deserialize<'de> + Into<Value>> Visitor<'de> for StatementVisitor<V
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Statement, A::Error> {
-        let sql = seq.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
+        let sql: String = seq.next_element()?.ok_or_else(|| de::Error::invalid_length(0, &self))?;
         let params = seq.next_element::<Option<ParamsOf<V>>>()?.flatten();
         let params = params.map(|it| it.0).unwrap_or_default();
         if seq.next_element::<IgnoredAny>()?.is_some() {
             return Err(de::Error::custom(r#"parameters go in one array: ["sql", [a, b]]"#));
         }
-        Ok(Statement { sql, params })
+        Ok(Statement::with_params(sql, params))
     }
 
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Statement, A::Error> {
@@ -160,7 +198,7 @@ impl<'de, V: Deserialize<'de> + Into<Value>> Visitor<'de> for StatementVisitor<V
             (values, Some(named)) if values.is_empty() => named,
             _ => return Err(de::Error::custom("give `params` or `named_params`, not both")),
         };
-        Ok(Statement { sql: verbose.query, params })
+        Ok(Statement { sql: verbose.query, params, expect_rows: verbose.expect_rows })
     }
 }
 
@@ -214,14 +252,18 @@ mod tests {
     #[test]
     fn all_four_forms_are_read_and_written_back() {
         let positional = Statement::new("s", [1.into(), "x".into()]);
-        let named =
-            Statement { sql: "s".into(), params: Params::Named([(":a".into(), 1.into())].into()) };
+        let named = Statement::with_params("s", Params::Named([(":a".into(), 1.into())].into()));
         for (json, expected) in [
             (r#""s""#, &"s".into()),
             (r#"["s", [1, "x"]]"#, &positional),
             (r#"["s", {":a": 1}]"#, &named),
             (r#"{"query": "s", "params": [1, "x"], "named_params": null}"#, &positional),
             (r#"{"query": "s", "params": [], "named_params": {":a": 1}}"#, &named),
+            (r#"{"query": "s", "expect_rows": 0}"#, &Statement::from("s").expecting(0)),
+            (
+                r#"{"query": "s", "params": {":a": 1}, "expect_rows": 2}"#,
+                &named.clone().expecting(2),
+            ),
         ] {
             assert_eq!(&read(json).unwrap(), expected);
             assert_eq!(&read(&serde_json::to_string(expected).unwrap()).unwrap(), expected);
@@ -236,6 +278,7 @@ mod tests {
             (r#"["s", [1], [2]]"#, "one array"),
             (r#"{"query": "s", "parms": []}"#, "unknown field `parms`"),
             (r#"{"query": "s", "params": [1], "named_params": {"a": 1}}"#, "not both"),
+            (r#"{"query": "s", "expect_rows": -1}"#, "expected u64"),
         ] {
             let error = read(json).unwrap_err();
             assert!(error.contains(hint), "{json}: {error}");

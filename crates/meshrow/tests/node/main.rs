@@ -18,6 +18,7 @@ mod damage_sweep;
 mod deletes;
 mod disks;
 mod eviction;
+mod expected_rows;
 mod far_joins;
 mod file;
 mod forked_replays;

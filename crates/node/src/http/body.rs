@@ -49,7 +49,15 @@ fn parse_statement(json: &[u8]) -> Result<(Statement, Reservation), ApiError> {
     let mut parser = Deserializer::from_slice(json);
     let statement = Statement::deserialize(&mut parser).and_then(|it| parser.end().map(|()| it));
     let statement = statement.map_err(|error| malformed("one statement", error))?;
+    refuse_counts(std::slice::from_ref(&statement))?;
     room_for(std::slice::from_ref(&statement)).map(|room| (statement, room))
+}
+
+/// For every request but a transaction, which alone would heed them.
+pub(super) fn refuse_counts(statements: &[Statement]) -> Result<(), ApiError> {
+    let Some(at) = statements.iter().position(|it| it.expect_rows.is_some()) else { return Ok(()) };
+    let error = ApiError::new(Code::BadRequest, "only a transaction takes `expect_rows`");
+    Err(ApiError { statement: Some(at), ..error })
 }
 
 /// Like [`statement`], for an array of them.

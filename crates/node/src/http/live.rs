@@ -43,6 +43,7 @@ pub(super) async fn subscribe_all(
 ) -> Reply {
     let (head, body) = request.into_parts();
     let (statements, _room) = body::statements(body, body::MAX_OTHER_BYTES).await?;
+    body::refuse_counts(&statements)?;
     let params = Params::of(&head.uri, &SETTINGS)?;
     let options = options(caller, &params)?;
     stream(&app, ends, &params, app.node.subscribe_all(statements, start(&params)?, &options)).await

@@ -142,6 +142,7 @@ async fn migrate(
 ) -> Result<Bytes, ApiError> {
     let (head, body) = request.into_parts();
     let (statements, _room) = body::statements(body, MAX_OTHER_BYTES).await?;
+    body::refuse_counts(&statements)?;
     let known = ["strict", "other_region", "after", "timeout", "if_version"];
     let params = Params::of(&head.uri, &known)?;
     let options = write_options(caller, &params, &head.headers)?;

@@ -43,7 +43,7 @@ impl Session {
         time: SystemTime,
     ) -> Result<Statement> {
         values.extend(Self::time_for(prepared, time)?);
-        Ok(Statement { sql: prepared.sql.clone(), params: Params::Positional(values) })
+        Ok(Statement::with_params(prepared.sql.clone(), Params::Positional(values)))
     }
 
     pub(super) async fn read(

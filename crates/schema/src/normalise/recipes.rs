@@ -55,10 +55,10 @@ impl Recipes {
         let params = recipe.conversions.repeat(&statement.params)?;
         Some(match (&recipe.sql, params) {
             (None, Cow::Borrowed(_)) => Cow::Borrowed(statement),
-            (sql, params) => Cow::Owned(Statement {
-                sql: sql.as_ref().unwrap_or(&statement.sql).clone(),
-                params: params.into_owned(),
-            }),
+            (sql, params) => Cow::Owned(Statement::with_params(
+                sql.as_ref().unwrap_or(&statement.sql).clone(),
+                params.into_owned(),
+            )),
         })
     }
 

@@ -195,7 +195,7 @@ fn statements(rng: &mut Rng, rule: char, style: Style) -> [Statement; 2] {
             (Style::Positional, _) => "?".into(),
             (Style::Named, _) => format!(":p{at:04}"),
         };
-        let sql =
+        let sql: String =
             shape.split('$').enumerate().map(|(at, part)| part.to_owned() + &mark(at)).collect();
         let params = match style {
             Style::Literal => Params::default(),
@@ -204,7 +204,7 @@ fn statements(rng: &mut Rng, rule: char, style: Style) -> [Statement; 2] {
                 Params::Named((0..).map(|at| format!("p{at:04}")).zip(values).collect())
             }
         };
-        Statement { sql, params }
+        Statement::with_params(sql, params)
     })
 }
 

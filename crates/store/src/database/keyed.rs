@@ -25,6 +25,7 @@ impl Database {
         let run = || self.keyed.run(&planned, tables, (limits, request.caller()), &self.dir);
         let ran = if is_long { direct.in_bulk(None, run) } else { run() }?;
         let Some((local, _)) = ran else { return Ok(None) };
+        request.check(&local.results)?;
         request.caller().charge(local.row_count, request.paid()).map_err(Error::Client)?;
         self.run_by_key += 1;
         let (alone_since, locks) = (request.alone_since(), request.locks().to_vec());

@@ -14,7 +14,7 @@ fn digits<'a>(parameter: &Token<'a>) -> Option<&'a str> {
 
 /// The statement with `?N` for each numbered parameter, if SQLite would otherwise bind it wrongly.
 pub(crate) fn renumbered(statement: &Statement) -> Result<Option<Statement>, ApiError> {
-    let Statement { sql, params } = statement;
+    let Statement { sql, params, .. } = statement;
     let is_named = matches!(params, Params::Named(_));
     // Values by name are found by each parameter's text, but `?1` has none if it follows a name.
     let is_doubtful = |sign: u8| if is_named { sign == b'?' } else { b"$:@".contains(&sign) };
@@ -38,5 +38,5 @@ pub(crate) fn renumbered(statement: &Statement) -> Result<Option<Statement>, Api
             parameter.text.starts_with('$') && !number.starts_with('0') && place <= highest + 1;
         highest = highest.max(place.min(usize::MAX - 1));
     }
-    Ok((!is_in_order).then(|| Statement { sql: text + &sql[copied..], params: params.clone() }))
+    Ok((!is_in_order).then(|| Statement::with_params(text + &sql[copied..], params.clone())))
 }

@@ -69,6 +69,12 @@ impl Request {
         }
     }
 
+    /// Fails if a result is not what its statement [expects](Statement::expecting).
+    pub(crate) fn check(&self, results: &[StatementResult]) -> Result<()> {
+        let Self::Statements(statements) = self else { return Ok(()) };
+        results.iter().enumerate().try_for_each(|(at, it)| check(statements.given(), at, it))
+    }
+
     /// See [`Script::paid`].
     pub(crate) fn paid(&self) -> &AtomicU64 {
         match self {
@@ -157,7 +163,7 @@ impl<'a> Runner<'a> {
         self.capture.hold_to(request.caller());
         let results = match request {
             Request::Statements(statements) => {
-                self.each(0..statements.given().len(), |runner, at, sink| {
+                self.each_of(statements.given(), |runner, at, sink| {
                     let statement = statements.fit(at, runner.schema).map_err(Error::Client)?;
                     let queried = runner.run_as_query(&statement, None, sink);
                     queried
@@ -185,7 +191,7 @@ impl<'a> Runner<'a> {
 
     /// Runs them as they are, with no values converted.
     pub fn statements(&mut self, statements: &[Statement]) -> Result<Vec<StatementResult>> {
-        self.each(statements, Self::run)
+        self.each_of(statements, |runner, at, sink| runner.run(&statements[at], sink))
     }
 
     pub fn line(&mut self, line: &Line) -> Result<(StatementResult, Seen)> {
@@ -295,18 +301,38 @@ impl<'a> Runner<'a> {
         }
     }
 
+    /// Stops at the first that misses its count, since later ones may fail because of that.
+    fn each_of(
+        &mut self,
+        given: &[Statement],
+        run: impl FnMut(&mut Self, usize, &mut dyn RowSink) -> Result<u64>,
+    ) -> Result<Vec<StatementResult>> {
+        let checked =
+            |(at, result): (_, Result<_>)| result.and_then(|it| check(given, at, &it).map(|()| it));
+        self.results(0..given.len(), run).enumerate().map(checked).collect()
+    }
+
     fn each<T>(
         &mut self,
         items: impl IntoIterator<Item = T>,
-        mut run: impl FnMut(&mut Self, T, &mut dyn RowSink) -> Result<u64>,
+        run: impl FnMut(&mut Self, T, &mut dyn RowSink) -> Result<u64>,
     ) -> Result<Vec<StatementResult>> {
+        self.results(items, run).collect()
+    }
+
+    /// Runs each item only when its result is asked for.
+    fn results<T>(
+        &mut self,
+        items: impl IntoIterator<Item = T>,
+        mut run: impl FnMut(&mut Self, T, &mut dyn RowSink) -> Result<u64>,
+    ) -> impl Iterator<Item = Result<StatementResult>> {
         let mut sink = Collected::with_limit(self.result_bytes);
-        let result = |(index, item)| {
+        let result = move |(index, item)| {
             let started = Instant::now();
             let rows_affected = run(self, item, &mut sink).map_err(|it| it.in_statement(index))?;
             Ok(sink.take_result(rows_affected, started.elapsed()))
         };
-        items.into_iter().enumerate().map(result).collect()
+        items.into_iter().enumerate().map(result)
     }
 
     fn run_line(&mut self, line: &Line, sink: &mut dyn RowSink) -> Result<u64> {
@@ -357,7 +383,7 @@ impl<'a> Runner<'a> {
         sink: &mut dyn RowSink,
     ) -> Option<Result<u64>> {
         let (query, capture) = (self.queries.of(self.ends.as_ref()?.len())?, self.capture);
-        let statement = Statement { sql: query.sql.clone(), params: statement.params.clone() };
+        let statement = Statement::with_params(query.sql.clone(), statement.params.clone());
         let take = |row: &[ValueRef]| capture.record(|recorder| query.record(row, recorder));
         Some(
             sink.columns(&[]).map_err(Error::Client).and_then(|()| {
@@ -375,4 +401,8 @@ impl<'a> Runner<'a> {
         let outcome = self.visit.run(statement, |facts| capture.start_statement(facts), sink);
         outcome.map_err(|error| capture.failure().unwrap_or(error))
     }
+}
+
+fn check(given: &[Statement], at: usize, result: &StatementResult) -> Result<()> {
+    given[at].check(result).map_err(|error| Error::Client(error).in_statement(at))
 }

@@ -177,7 +177,7 @@ fn statement(rng: &mut Rng) -> Statement {
     if sql.contains(":a") && rng.bool() {
         let names = [":a", "b", "j"].into_iter().skip(usize::from(rng.u8(..32) == 0));
         let params = Params::Named(names.map(|name| (name.into(), value(rng))).collect());
-        return Statement { sql, params };
+        return Statement::with_params(sql, params);
     }
     if !sql.contains(':') && rng.u8(..5) == 0 {
         let spelt = sql.split_inclusive('?').map(|part| part.replace('?', literal(rng)));
@@ -475,4 +475,24 @@ fn so_do_transactions_of_hundreds_of_rows() {
         assert_eq!(check, Ok("ok".to_owned()), "seed {seed}");
         assert!(node.rows("t") == twin.rows("t") && node.db.count_run_by_key() > 15, "seed {seed}");
     }
+}
+
+#[test]
+fn an_expected_count_holds_by_key_and_in_sqlite() {
+    let [mut node] = fleet("CREATE TABLE t (k INT PRIMARY KEY, n INT)");
+    let mut time = 1 << 50;
+    let mut run = |statement: Statement| {
+        time += 1;
+        let stamp = meshrow_core::ids::HlcTimestamp { time, origin: node.origin };
+        let request = Request::Statements(vec![statement].into());
+        let ran = node.batch(|db| db.run_request(&request, stamp, &Limits::default()));
+        (ran.is_ok(), node.db.count_run_by_key(), rows(node.db.connection(), "t"))
+    };
+    let (_, _, first) = run("INSERT INTO t VALUES (1, 0)".into());
+    let bump = |rows| Statement::from("UPDATE t SET n = n + 1 WHERE k = 1").expecting(rows);
+    assert_eq!(run(bump(0)), (false, 0, first));
+    assert!(run(bump(1)).0);
+    let (is_ok, by_key, after) = run(bump(1));
+    assert_eq!((is_ok, by_key), (true, 1));
+    assert_eq!(run(bump(2)), (false, 1, after));
 }

@@ -551,10 +551,28 @@ fn rows_that_are_done_again_keep_the_parameters_and_the_time_and_may_have_any_ke
             "INSERT INTO t VALUES (0.1, 1, 1), (x'00', 1, 1), (CAST(x'ff00' AS TEXT), 1, 1), ('', 1, 1)",
             "WITH RECURSIVE n (i) AS (SELECT 10 UNION SELECT i + 1 FROM n LIMIT 5990) INSERT INTO t SELECT i, 1, 1 FROM n",
         ]);
-        let request = Request::Statements(vec![Statement { sql: sql.into(), params }].into());
+        let request = Request::Statements(vec![Statement::with_params(sql, params)].into());
         let insert =
             |origin: &mut Origin| _ = inserts.take().map(|it| origin.write(&it).unwrap().unwrap());
         assert_eq!(origin.write_slowly(&request, insert), Some(vec![Some(6000)]));
         assert_eq!(origin.write(&["SELECT count(DISTINCT b) FROM t"]), Some(Some(vec![Some(1)])));
+    }
+}
+
+#[test]
+fn an_expected_count_must_still_hold_after_the_writes_that_passed() {
+    for (passer, is_missed) in [
+        ("DELETE FROM t WHERE k = 1", true),
+        ("INSERT INTO t VALUES (9, 1, 1)", true),
+        ("UPDATE t SET a = 7 WHERE k = 1", false),
+    ] {
+        let (mut origin, mut passer) = (Origin::new(), Some([passer]));
+        origin.write(&FILL).unwrap().unwrap();
+        let update = Statement::from("UPDATE t SET b = 99 WHERE a < 9").expecting(6);
+        let pass = |it: &mut Origin| _ = passer.take().map(|sql| it.write(&sql).unwrap().unwrap());
+        let answer = origin.write_slowly(&Request::Statements(vec![update].into()), pass);
+        assert_eq!(answer, (!is_missed).then(|| vec![Some(6)]));
+        let changed = origin.write(&["SELECT count(*) FROM t WHERE b = 99"]);
+        assert_eq!(changed, Some(Some(vec![Some(if is_missed { 0 } else { 6 })])));
     }
 }

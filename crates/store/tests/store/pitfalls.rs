@@ -173,7 +173,7 @@ fn an_array_that_became_a_blob_is_not_read_as_json() {
         second("SELECT value FROM JSON_TREE(coalesce(?2, '[]')) WHERE ?1"),
         second("SELECT ?, ? ->> 0"),
         second("SELECT json_object(?, (?))"),
-        Statement { sql: "SELECT :n, :n, json_array_length(:ids)".into(), params: named },
+        Statement::with_params("SELECT :n, :n, json_array_length(:ids)", named),
     ] {
         let error = query(&readers, statement.clone()).expect_err(&statement.sql);
         assert!(error.error.contains("parameter 2 is a blob"), "{}: {error}", statement.sql);

@@ -89,10 +89,8 @@ fn a_client_cannot_forge_effects_or_edit_the_catalog() {
 #[test]
 fn mistakes_are_named() {
     let [mut a] = fleet(T);
-    let named = |sql: &str| Statement {
-        sql: sql.into(),
-        params: Params::Named([("a".into(), 1.into())].into()),
-    };
+    let named =
+        |sql: &str| Statement::with_params(sql, Params::Named([("a".into(), 1.into())].into()));
     for (statement, code, reason) in [
         ("SELEC 1".into(), Code::BadSql, "syntax error"),
         ("SELECT * FROM missing".into(), Code::BadSql, "no such table: missing"),

@@ -27,5 +27,5 @@ pub(super) fn lift(sql: &str) -> Option<Statement> {
         text.extend([&sql[copied..token.offset], "?"]);
         copied = token.end();
     }
-    Some(Statement { sql: text + &sql[copied..], params: Params::Positional(values) })
+    Some(Statement::with_params(text + &sql[copied..], Params::Positional(values)))
 }

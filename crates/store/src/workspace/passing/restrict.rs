@@ -53,7 +53,7 @@ pub(super) fn restrict(
         let mut row = |key: &[Value]| Vec::from_iter(key.iter().map(|it| bind(&mut params, it)));
         let rows = Vec::from_iter(keys.iter().map(|key| row(key).join(","))).join("),(");
         let sql = format!("{head} ({columns}) IN (SELECT {collated} FROM (VALUES ({rows})))");
-        Statement { sql, params }
+        Statement::with_params(sql, params)
     };
     let most = (MAX_PARAMETERS - MAX_OWN_PARAMETERS) / layout.key.len();
     keys.chunks(most).map(for_keys).collect()
@@ -78,7 +78,7 @@ pub(crate) fn replay(effect: &Effect, layout: &Layout) -> Statement {
         Op::Update => format!("UPDATE {table} SET {set} WHERE {key}"),
         Op::Delete => format!("DELETE FROM {table} WHERE {key}"),
     };
-    Statement { sql, params }
+    Statement::with_params(sql, params)
 }
 
 /// Adds a parameter after all others, and gives the SQL for its value.

@@ -92,6 +92,8 @@ impl Rounds<'_> {
         if !has_redone {
             return Ok(local);
         }
+        // The rounds may have changed the counts.
+        write.request.check(&local.results)?;
         let (rows, row_count) = splice.finish(&dir)?;
         write.request.caller().check_size(row_count).map_err(Error::Client)?;
         write.limits.check(row_count, rows.len())?;

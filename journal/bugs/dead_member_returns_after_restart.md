@@ -18,14 +18,20 @@
 **Fix.** The table is now as old as the node's rows, and no less informed.
 
 - A death is kept through a cut and a restart (the file `dead-members`), until that member is heard from. After a restart only its own answer counts, since the rumours about it are gone.
-- A node that is cut off judges its own region, with up to seven of that region's members as witnesses. Without a majority of those it judges nobody, so a node that is alone still calls no peer dead.
+- A node that is cut off judges its own region, with up to 63 of that region's members as witnesses. Without a majority of those it judges nobody, so a node that is alone still calls no peer dead.
 - `max_stale` fails until every member has a verdict, after a start or a cut. A newcomer has no file, so its plain health waits too, within the 5 s that it waits for its seat.
 - In a large fleet, a member counts as running if no rumour says otherwise. For 2 s after a start or a heal the node may lack the rumours, so such a member is NULL and not 1.
 - Status and `member list` no longer show a member as up that the table has as dead.
 
 **Cost.** After a restart, `max_stale` passes about 3 s later if a member is dead, and 2 s later in a fleet of over 13. A member that returns while this node is cut off from it stays dead here. The 2 s are a guess at how fast rumours spread, and no proof.
 
-**What remains.** A member that died while this node was away is NULL for about 4 s, during which plain health passes. A region of two cannot tell its neighbour's death from its own isolation.
+**Bugs in the fix.** A second test, run by a model in the simulator, found three.
+
+- With seven witnesses, four nodes that were cut off from a region of 30 called the other 26 dead.
+- A node had judged the members only at a moment with no open doubt. With a death each second, a restarted node never passed `max_stale`. A member that it has called alive now keeps that verdict while it is in doubt.
+- After a heal, deaths from the cut counted as verdicts, so a node could pass `max_stale` with a living member dead. That showed once, for 100 ms, and no test stages it.
+
+**What remains.** Most of a region, if cut off from the voters and from the rest of that region, calls that rest dead until the heal. A member that died while this node was away is NULL for about 4 s, during which plain health passes. A region of two cannot tell its neighbour's death from its own isolation.
 
 **Tests.** `liveness::*`, in the simulator's suite and on real processes.
 

@@ -248,3 +248,122 @@ fn a_node_that_was_away_has_not_judged_the_members_before_it_knows_who_died_mean
         });
     }
 }
+
+/// No reader may call one of `living` dead and say that it has judged the members.
+fn assert_none_judged_dead(world: &mut World, readers: &[Host], living: &[Host]) -> Outcome {
+    for _ in 0..300 {
+        world.run(50 * MILLI)?;
+        for &reader in readers {
+            let said = world.liveness(reader);
+            let dead = living.iter().find(|it| said.get(&world.disk(**it).member) == Some(&false));
+            let has_judged = world.has_judged_members(reader);
+            assert!(dead.is_none() || !has_judged, "n{reader} of {dead:?} at {} µs", world.now());
+        }
+    }
+    assert_all_say(world, readers, living, true);
+    Ok(())
+}
+
+#[test]
+fn a_neighbour_beyond_a_cut_is_not_judged_dead_after_the_heal() {
+    play_abroad(|world| {
+        let (home, all) = (region(5), all_but(world, &[]));
+        let cut = world.isolate(&home[..2]);
+        world.run(30 * SECOND)?;
+        world.network.heal(cut);
+        assert_none_judged_dead(world, &home[..2], &all)
+    });
+}
+
+#[test]
+fn a_member_that_returned_while_a_node_was_away_is_not_judged_dead_by_it() {
+    for was_stopped in [false, true] {
+        play_abroad(|world| {
+            let (reader, victims, all) = (region(5)[0], region(7), all_but(world, &[]));
+            victims.iter().for_each(|victim| world.crash(*victim));
+            world.run(15 * SECOND)?;
+            let cut = world.isolate(&[reader]);
+            world.run(6 * SECOND)?;
+            victims.iter().try_for_each(|victim| world.start(*victim))?;
+            world.run(15 * SECOND)?;
+            world.network.heal(cut);
+            if was_stopped {
+                restart(world, reader)?;
+            }
+            assert_none_judged_dead(world, &[reader], &all)
+        });
+    }
+}
+
+#[test]
+fn a_node_that_restarts_judges_the_members_while_others_keep_dying() {
+    play_abroad(|world| {
+        let (reader, voters) = (region(5)[0], world.disk(0).fleet_state.voters().to_vec());
+        let mut victims = all_but(world, &region(5));
+        victims.retain(|host| !voters.contains(&world.disk(*host).member));
+        for (second, &victim) in victims[..20].iter().enumerate() {
+            world.crash(victim);
+            if second == 5 {
+                restart(world, reader)?;
+            }
+            world.run(SECOND)?;
+            assert!(second < 15 || world.has_judged_members(reader), "after {second} s");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_restarts_judges_the_members_while_frames_are_lost() {
+    play_abroad(|world| {
+        let (readers, all) = (region(5), all_but(world, &[]));
+        world.network.weather.loss = 0.2;
+        for reader in readers {
+            restart(world, reader)?;
+            assert_none_dead(world, &[reader], &all, 15 * SECOND)?;
+            assert!(world.has_judged_members(reader));
+        }
+        Ok(())
+    });
+}
+
+/// Plays a history on a region of 24 among others. It gets that region's hosts, by their members' ids.
+fn play_in_large_region(history: impl Fn(&mut World, &[Host]) -> Outcome) {
+    for seed in 0..3 {
+        let regions = meshrow_geo::regions();
+        let places = [&regions[0]; 24].into_iter().chain(&regions[1..9]);
+        let mut world = World::new(seed, Settings::default(), places);
+        let played = world.run(30 * SECOND).and_then(|()| {
+            let mut home = Vec::from_iter(0..24);
+            home.sort_by_key(|host| world.disk(*host).member);
+            history(&mut world, &home)
+        });
+        played.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+#[test]
+fn a_minority_of_a_region_that_is_cut_off_calls_nobody_dead() {
+    for count in [4, 11] {
+        play_in_large_region(|world, home| {
+            let all = all_but(world, &[]);
+            world.isolate(&home[..count]);
+            assert_none_dead(world, &home[..count], &all, 40 * SECOND)
+        });
+    }
+}
+
+#[test]
+fn a_majority_of_a_large_region_sees_a_death_and_judges_again_after_the_heal() {
+    play_in_large_region(|world, home| {
+        let (readers, victim) = (&home[..14], home[14]);
+        let cut = world.isolate(&home[..15]);
+        world.run(10 * SECOND)?;
+        world.crash(victim);
+        world.run(60 * SECOND)?;
+        assert_all_say(world, readers, &[victim], false);
+        world.network.heal(cut);
+        let living = all_but(world, &[victim]);
+        assert_none_judged_dead(world, readers, &living)
+    });
+}

@@ -37,8 +37,9 @@ const NEIGHBOURS: usize = 2;
 const BATCH: usize = 16;
 /// How long after a start or a cut a node may still lack the fleet's rumours.
 const RUMOUR_TIME: Micros = 2 * SECOND;
-/// How many of its region a node that is cut off takes as witnesses.
-const LOCAL_WITNESSES: usize = 7;
+/// How many of its region a node that is cut off takes as witnesses. With only a few, a handful
+/// of nodes that were cut off together would call the rest of their region dead.
+const LOCAL_WITNESSES: usize = 63;
 
 #[derive(Debug, Default)]
 pub struct Liveness {
@@ -107,6 +108,13 @@ fn is_neighbour(node: &Node, id: MemberId) -> bool {
     node.durable.member(id).is_some_and(|it| it.member_info.region == node.member_info.region)
 }
 
+impl Suspect {
+    /// A death that was kept through a start or a cut counts only once it has been found again.
+    fn is_judged(&self) -> bool {
+        self.is_alive == Some(true) || matches!(self.step, Step::Closed(_))
+    }
+}
+
 impl Liveness {
     pub fn recall(&mut self, dead: BTreeSet<MemberId>) {
         let suspect = |id: &MemberId| (*id, Suspect { is_alive: Some(false), step: Step::Due(0) });
@@ -137,15 +145,14 @@ impl Liveness {
             self.in_touch = can_tell(staleness).then_some(now);
         }
         self.round_at = now + ROUND;
-        self.has_rumours = self.in_touch.is_some_and(|since| now >= since + RUMOUR_TIME);
         self.name_suspects(node, now);
+        self.has_rumours = self.in_touch.is_some_and(|since| now >= since + RUMOUR_TIME);
         let witnesses = self.witnesses(node);
         self.begin_inquiry(node, now, &witnesses);
         self.inquire(node, now, &witnesses);
         self.check_recalled(node, now);
         self.has_judged_all |= self.in_touch.is_some()
-            && self.recalled.is_empty()
-            && self.suspects.values().all(|it| it.is_alive.is_some())
+            && self.suspects.values().all(Suspect::is_judged)
             && (self.has_rumours || self.running.iter().all(|id| has_answered(node, *id)));
     }
 
@@ -153,7 +160,7 @@ impl Liveness {
         self.suspects.retain(|_, it| it.is_alive == Some(false));
         self.suspects.values_mut().for_each(|it| it.step = Step::Due(now));
         self.inquiries.clear();
-        self.has_judged_all = false;
+        (self.has_rumours, self.has_judged_all) = (false, false);
     }
 
     fn running_now(&self, node: &Node) -> BTreeSet<MemberId> {
@@ -191,7 +198,10 @@ impl Liveness {
         let was_running = std::mem::replace(&mut self.running, running);
         let mut known = std::mem::take(&mut self.suspects);
         for (id, member) in node.durable.members().filter(|it| !self.running.contains(&it.0)) {
-            let is_alive = (self.has_judged_all && was_running.contains(&id)).then_some(true);
+            // It keeps the verdict that it had, or a fleet in which some member is always in doubt
+            // would never be judged.
+            let had_verdict = self.has_rumours || self.has_judged_all;
+            let is_alive = (had_verdict && was_running.contains(&id)).then_some(true);
             let mut suspect =
                 known.remove(&id).unwrap_or(Suspect { is_alive, step: Step::Due(now) });
             let denials = node.overlay.denials(member.member_info.address);

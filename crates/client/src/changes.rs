@@ -104,6 +104,11 @@ impl Changes {
         self.has_connected
     }
 
+    /// Whether a node is sending the feed now. One that has resumed gives no event until it has news.
+    pub fn is_connected(&self) -> bool {
+        self.lines.is_some()
+    }
+
     /// It is safe to cancel this. An error means that trying again will not help.
     pub async fn next(&mut self) -> Result<FeedEvent, Error> {
         loop {

@@ -186,6 +186,11 @@ impl Subscription {
         }
     }
 
+    /// Whether a node is sending its changes now. One that has resumed gives no update until it has news.
+    pub fn is_connected(&self) -> bool {
+        self.open.is_some()
+    }
+
     /// A query needs its tables, and an incremental one its indexes too.
     fn depends_on_schema(&self, error: &Error) -> bool {
         error.code() == Some(Code::BadSql)

@@ -33,16 +33,16 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.target.run(async |client| {
         let changes = args.table.iter().fold(client.changes(), Changes::table);
-        let (changes, mut cursor) = (args.from.iter().fold(changes, Changes::from), None);
-        let (limit, mut last_cause) = (args.timeout.unwrap_or(Duration::MAX), None);
-        let following = follow(changes, args.json, &mut cursor, &mut last_cause);
+        let (mut changes, mut cursor) = (args.from.iter().fold(changes, Changes::from), None);
+        let limit = args.timeout.unwrap_or(Duration::MAX);
+        let following = follow(&mut changes, args.json, &mut cursor);
         let outcome = tokio::select! {
             outcome = tokio::time::timeout(limit, following) => outcome,
             _ = tokio::signal::ctrl_c() => Ok(Ok(())),
         };
         let outcome = outcome.unwrap_or_else(|_| {
-            ensure!(cursor.is_some(), "the time ran out before the node sent a cursor");
-            ensure!(last_cause.is_none(), "the time ran out while reconnecting");
+            ensure!(changes.has_connected(), "the time ran out before the node answered");
+            ensure!(changes.is_connected(), "the time ran out while reconnecting");
             Ok(())
         });
         if let Some(cursor) = cursor.filter(|_| !args.json) {
@@ -53,16 +53,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn follow(
-    mut changes: Changes,
+    changes: &mut Changes,
     json: bool,
     cursor: &mut Option<String>,
-    last_cause: &mut Option<String>,
 ) -> anyhow::Result<()> {
     #[derive(serde::Serialize)]
     struct Whole {
         transaction: Transaction,
     }
-    let mut out = BufWriter::new(io::stdout());
+    let (mut out, mut last_cause) = (BufWriter::new(io::stdout()), None);
     loop {
         match changes.next().await? {
             FeedEvent::Transaction(transaction) if json => {
@@ -81,7 +80,7 @@ async fn follow(
                     put_json(&mut out, &FeedLine::Resume { from: from.clone(), after })?;
                 }
                 out.flush()?;
-                (*cursor, *last_cause) = (Some(from), None);
+                (*cursor, last_cause) = (Some(from), None);
             }
             FeedEvent::Gap(gap) => {
                 if json {

@@ -60,7 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let outcome = tokio::time::timeout(limit, watching).await;
         outcome.unwrap_or_else(|_| {
             anyhow::ensure!(started, "the time ran out before the node sent a result");
-            anyhow::ensure!(last_cause.is_none(), "the time ran out while reconnecting");
+            anyhow::ensure!(subscription.is_connected(), "the time ran out while reconnecting");
             Ok(())
         })
     })

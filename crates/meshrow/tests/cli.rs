@@ -209,6 +209,45 @@ fn a_stream_that_times_out_before_it_starts_has_failed() {
 }
 
 #[test]
+fn a_stream_that_has_resumed_and_has_no_news_has_not_failed() {
+    let shell = Shell::with_nodes(1);
+    let lines = shell.run(&["changes", "--json", "--timeout", "2"]).ok();
+    let last: serde_json::Value = serde_json::from_str(lines.lines().last().unwrap()).unwrap();
+    let cursor = last["resume"]["from"].as_str().unwrap();
+    shell.run(&["changes", "--from", cursor, "--timeout", "2"]).ok();
+
+    let node = shell.fleet.node("n0").unwrap().http;
+    for (args, first_answer) in [(&["watch", "SELECT 1"][..], "eoq"), (&["changes"], "resume")] {
+        let url = cutting_once(node.trim_start_matches("http://").to_owned(), first_answer);
+        meshrow(&url, &[args, &["--timeout", "3"]].concat(), "").ok();
+    }
+}
+
+/// The address of a proxy for `node`, which ends its first connection once `word` has passed.
+fn cutting_once(node: String, word: &'static str) -> String {
+    use std::io::{Read, copy};
+    use std::net::{Shutdown, TcpListener, TcpStream};
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for (count, client) in listener.incoming().enumerate() {
+            let (mut client, mut server) = (client.unwrap(), TcpStream::connect(&node).unwrap());
+            let mut ends = (client.try_clone().unwrap(), server.try_clone().unwrap());
+            std::thread::spawn(move || copy(&mut ends.0, &mut ends.1));
+            let (mut seen, mut buffer) = (String::new(), [0; 4096]);
+            while (count > 0 || !seen.contains(word))
+                && let Ok(size @ 1..) = server.read(&mut buffer)
+                && client.write_all(&buffer[..size]).is_ok()
+            {
+                seen += &String::from_utf8_lossy(&buffer[..size]);
+            }
+            let _ = client.shutdown(Shutdown::Both);
+        }
+    });
+    address
+}
+
+#[test]
 fn mistakes_fail_with_their_cause() {
     let shell = Shell::with_nodes(1);
     shell.run(&["exec", NOTES]).ok();

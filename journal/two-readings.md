@@ -8,10 +8,10 @@
 |---|---|---|
 | Blobs in JSON | Print them as tagged objects, which breaks every reader of `--format json`. Always need a flag, which breaks the documented round trip. Mark the export | The mark is a space and a tab before the last `]`. It is still plain JSON. An unmarked file in the old layout is refused only if a value has two readings |
 | A reformatted export | 0.5.0 took any list of eight or more bytes that was valid binary JSON as proof for its whole column. `[123,0,1,2,0,1,2,0]` is such a list | It is a doubt. That also ended a pass over the values |
-| `COPY`'s escapes | Refuse every backslash, which refuses Windows paths. Read escapes between tabs, which corrupts them | Refuse if every backslash is one that `COPY` or MySQL writes. Commas and semicolons also need a `\N`. A tab file whose only backslash is in `C:\temp` is refused, since it has two readings |
+| `COPY`'s escapes | Refuse every backslash, which refuses Windows paths. Read escapes between tabs, which corrupts them | Refuse if every backslash is one that `COPY` or MySQL writes. Commas and semicolons also need a `\N`, or else a `\\` or an escaped delimiter in a file with no quoted field. With `\N` alone as the sign, blobs and paths from `COPY` were stored with their backslashes doubled. A tab file whose only backslash is in `C:\temp` is refused, since it has two readings |
 | A guarded formula in quotes | The CR LF mark of 0.5.0 fails towards a wrong value when it is lost | It is deleted, and the field is always refused. A sound `raw-csv` export with such text now needs the flag |
 | `1200.0` for an integer | Take any whole real | Not `1.000` in CSV, whose point may separate thousands. Not `1.23457E+15` either, which a spreadsheet has rounded |
 
 **Wrong guess.** We expected dumps to need a mark for each view's meaning. Conversion is idempotent, so a view that would change is one that was never converted, and its text shows that.
 
-**What stays undecidable.** A file from `COPY` with no backslash at all is also a tab-separated file. It is read as that, so an empty field is NULL, as the manual says. `--written-by copy` makes it empty text.
+**What stays undecidable.** A file from `COPY` with no backslash at all is also a tab-separated file. It is read as that, so an empty field is NULL, as the manual says. `--written-by copy` makes it empty text. Likewise a file with commas whose only escapes are such as `\n` and `\t` is read as CSV, since `C:\new` is the likelier meaning.

@@ -59,22 +59,24 @@ impl Csv {
     }
 
     /// The first line with a backslash, if `COPY` may have written the file in its text format. With
-    /// commas or semicolons it is seldom asked to, so those need its spelling of NULL as a sign.
+    /// commas or semicolons it is seldom asked to, so those need a sign: its spelling of NULL, or an
+    /// escaped backslash or delimiter where no field is in quotes.
     pub fn first_escape(&self) -> Option<usize> {
         let (bytes, delimiter) = (&self.bytes[..], self.options.delimiter);
         let first = memchr::memchr(b'\\', bytes)?;
         let ends_field =
             |byte: Option<&u8>| byte.is_none_or(|it| [delimiter, b'\r', b'\n'].contains(it));
+        let has_quotes = memchr::memchr_iter(b'"', bytes).any(|at| ends_field(bytes[..at].last()));
         let (mut next, mut is_likely) = (first, b"\t|".contains(&delimiter));
         while let Some(at) = memchr::memchr(b'\\', &bytes[next..]).map(|it| next + it) {
             match *bytes.get(at + 1)? {
                 b'N' if ends_field(bytes[..at].last()) && ends_field(bytes.get(at + 2)) => {
                     is_likely = true
                 }
-                b'\\' | b'b' | b'f' | b'n' | b'r' | b't' | b'v' => {}
+                other if other == b'\\' || other == delimiter => is_likely |= !has_quotes,
+                b'b' | b'f' | b'n' | b'r' | b't' | b'v' => {}
                 // MySQL's files are alike, and have these too.
                 b'0' | b'\n' | b'\r' | b'"' => {}
-                other if other == delimiter => {}
                 _ => return None,
             }
             next = at + 2;

@@ -61,6 +61,14 @@ fn the_escapes_of_copy_are_read_or_kept_only_on_request() {
         assert_eq!(values.unwrap(), [&format!("'{spelt}'"), r"'\N'", "NULL"]);
     }
     assert!(shop.import_into("TEXT", "t.tsv", "id\tv\n1\ta\\tb\n").is_err());
+    for (spelt, meant) in [(r"C:\\tmp", r"'C:\tmp'"), (r"a\,b", "'a,b'")] {
+        let text = format!("id,v\n1,{spelt}\n");
+        assert!(
+            shop.import_into("TEXT", "t.csv", &text).expect_err(&text).contains("--written-by")
+        );
+        assert_eq!(shop.import_into("TEXT", "t.csv --written-by copy", &text).unwrap(), [meant]);
+    }
+    assert_eq!(shop.import_into("TEXT", "t.csv", "id,v\n1,\"a\\\\b\"\n").unwrap(), [r"'a\\b'"]);
     // `COPY` writes no `\U`, and seldom uses commas.
     for text in ["id\tv\n1\tC:\\temp\n2\tC:\\Users\n", "id,v\n1,C:\\temp\n"] {
         assert_eq!(shop.import_into("TEXT", "t.tsv", text).unwrap()[0], r"'C:\temp'");

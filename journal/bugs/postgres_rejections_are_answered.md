@@ -13,16 +13,19 @@
 | Case | Now |
 |---|---|
 | A failing constant of any type, or one that does not fit its column | Its own error |
-| The same in `WITH`, `EXISTS` or a subquery of `FROM`, or behind a condition that planning may decide | `0A000` |
+| The same in `WITH`, `EXISTS` or a subquery of `FROM`, or behind a condition that planning may decide | The answer if PostgreSQL leaves it out. Otherwise its own error, or `0A000` |
 | The same behind a constant condition, as in `CASE WHEN 0 = 0 THEN id ELSE 1 / 0 END` | The condition is computed too. Drivers that paste values into the text write such statements |
 | A `varchar[]` compared with a `text[]` | `0A000` |
-| An index on arithmetic or a cast | `0A000`. Checking each written row instead would have changed the meaning of indexes from SQLite's dialect |
+| An index on arithmetic | Each written row is checked for an overflow |
+| An index on a cast that may fail, or on a division by what may be zero | `0A000`. A stored cast has lost its type, and checking a division would reject rows under indexes from SQLite's dialect |
 | A bad generated value in a row that `ON CONFLICT` leaves out | Its own error, from a condition on `excluded` |
 
 **What the comparison with PostgreSQL then showed.** It used to excuse a bad value if the node returned no row. Without that excuse, it found `'absent'::regclass` in a query of no rows, and text that was too long in an `UPDATE` of no rows. Our fix for the latter was wrong at first, since PostgreSQL does not turn an array into text as it plans. Four seeds of 20,000 statements now show no difference.
 
-**Cost.** Preparing a statement with such a constant runs one more small query. `EXISTS (SELECT 1 / 0 …)` is refused, as is a failing constant that a NULL parameter would spare. PostgreSQL takes both.
+**That fix refused too much.** A model compared it with both PostgreSQL and 0.5.0. It refused `EXISTS (SELECT 1 / 0 …)`, a constant that a parameter spares, and indexes such as `WHERE id % 2 = 0` and `WHERE n > 0.5`. Answering whatever is in doubt would have brought the first bug back. So a statement in doubt is now translated again, with the planner's simplifications ([`planning.rs`](../../crates/pg/src/translate/planning.rs)). Working out each condition's planned value in one pass was not built: its text doubles at each `AND`, and every statement would pay.
 
-**What may remain.** No design removes this kind, so keep comparing. A bound parameter that is too long for its column fails only if a row gets it, as under PostgreSQL's generic plans.
+**Cost.** Preparing a statement with such a constant runs one more small query. If the constant fails, the statement is translated again for each set of parameters. A write to a table with an index on arithmetic computes that once more.
+
+**What may remain.** No design removes this kind, so keep comparing. A bound parameter that is too long for its column fails only if a row gets it, as under PostgreSQL's generic plans. So does arithmetic on a subquery's constant column. A new index is not checked against the rows that exist, nor is a negative length in its `substr`. An array that is built from a `varchar[]`'s elements counts as a `text[]`, so comparing the two needs a cast.
 
 **Tests.** The module `rejections`, in the PostgreSQL suite.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meshrow_api::Statement;
+use meshrow_api::{Statement, Value};
 use meshrow_schema::lexer::{Token, outermost, starts_with};
 use meshrow_store::Description;
 
@@ -11,7 +11,7 @@ use crate::parameter::Parameter;
 use crate::schema::Schema;
 use crate::settings::{Dialect, Reading};
 use crate::sql::{self, Command, CursorCommand, Typer};
-use crate::translate::{Assigned, Stop, translate};
+use crate::translate::{Assigned, Stop, check_plan, translate};
 use crate::types::{Field, Type, in_sqlite};
 
 const EXPLAIN: [&str; 3] = ["EXPLAIN", "QUERY", "PLAN"];
@@ -37,6 +37,8 @@ pub(crate) struct Prepared {
     /// Expressions that a query of the catalog computes first.
     pub references: Vec<String>,
     pub assigned: Vec<Assigned>,
+    /// Its text, if the values of its parameters decide whether a constant in it fails.
+    pub doubtful: Option<String>,
     /// The tables that it may read.
     pub reads: Vec<String>,
     /// The views that it may read.
@@ -90,6 +92,7 @@ impl Prepared {
             fields: Arc::default(),
             references: Vec::new(),
             assigned: Vec::new(),
+            doubtful: None,
             reads: Vec::new(),
             views: Vec::new(),
             writes: None,
@@ -127,6 +130,7 @@ impl Prepared {
                 let tokens = &tokens[*start..];
                 let query = Self::new((**query).clone(), Request { tokens, ..request })?;
                 (prepared.parameters, prepared.bound) = (query.parameters.clone(), query.bound);
+                prepared.doubtful.clone_from(&query.doubtful);
                 prepared.query = Some(Box::new(query));
             }
             Command::Ddl(_) if !declared.is_empty() => {
@@ -166,6 +170,12 @@ impl Prepared {
         self.schema == schema && *self.reading == *reading && self.command.fetches_from().is_none()
     }
 
+    /// Call it for a [doubtful](Self::doubtful) one, before it runs with these values.
+    pub fn check_values(&self, text: &str, values: &[Value], schema: &Schema) -> Result<()> {
+        let tokens = sql::tokenize(text, Dialect::Postgres);
+        Ok(check_plan((text, &tokens), (&self.parameters, values), schema, &self.reading)?)
+    }
+
     fn read_or_write(&mut self, request: Request) -> Result<()> {
         let Request { source, tokens, schema, reading, .. } = request;
         if reading.dialect == Dialect::Postgres {
@@ -191,6 +201,12 @@ impl Prepared {
         sql::check_words(statement).map_err(Stop::NotPostgres)?;
         let in_catalog = self.command == Command::Catalog;
         let translation = translate(source, statement, declared, schema, reading, in_catalog)?;
+        if translation.is_in_doubt && translation.parameters.is_empty() {
+            check_plan((source, statement), (&[], &[]), schema, reading)?;
+        } else if translation.is_in_doubt {
+            let end = statement[statement.len() - 1].end();
+            self.doubtful = Some(source[statement[0].offset..end].to_owned());
+        }
         (self.is_translated, self.takes_time) = (true, translation.takes_time);
         if translation.has_wildcard {
             self.made_for = schema.spelt_out.clone();

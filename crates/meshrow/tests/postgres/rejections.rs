@@ -39,19 +39,46 @@ const CONSTANTS: Cases = &[
     ("INSERT INTO t (id, v) SELECT 2, 'far too long' WHERE false", "22001"),
 ];
 
-/// PostgreSQL skips the failing constant in some of these, and the node cannot tell in which.
-const DOUBTFUL: Cases = &[
+/// PostgreSQL's planner leaves out the failing constant, or just does not.
+const PLANNED: Cases = &[
     ("UPDATE t SET v = ARRAY['far too long'] WHERE id = 9", ""),
-    ("SELECT * FROM (SELECT 1 / 0) q WHERE false", "22012"),
-    ("SELECT EXISTS (SELECT FROM t WHERE id = 9 AND f = 1 / 0)", "22012"),
+    ("SELECT CASE WHEN id = 9 THEN 'x'::text::date END IS NULL FROM t", "t"),
     ("SELECT CASE WHEN id = NULL THEN 1 / 0 ELSE id END FROM t", "1"),
     ("SELECT CASE WHEN id > 0 AND false THEN 1 / 0 ELSE id END FROM t", "1"),
+    ("SELECT id FROM t WHERE id > 0 OR 1 = 1 OR 1 / 0 = 1", "1"),
+    ("SELECT 0 = 0 OR 1 / 0 > 1, NOT (0 <> 0 AND 1 / 0 > 1), (NULL OR 1 + 1 = 3) IS NULL", "t|t|t"),
     ("SELECT CASE WHEN a = 1 THEN 1 ELSE 1 / 0 END FROM (SELECT 1 AS a) q", "1"),
     ("CREATE VIEW w AS SELECT 1 AS a; SELECT CASE WHEN a = 1 THEN 1 ELSE 1 / 0 END FROM w", "1"),
     ("CREATE VIEW w AS SELECT 1 AS a; SELECT coalesce(a, 1 / 0) FROM w", "1"),
     ("CREATE VIEW w AS SELECT 1 AS a; SELECT a FROM w WHERE a = 1 OR 1 / 0 = 1", "1"),
-    ("SELECT EXISTS (SELECT 1 / 0 FROM t)", "t"),
+    ("SELECT EXISTS (SELECT 1 / 0 FROM t), EXISTS (SELECT 1 / 0 FROM t LIMIT 1)", "t|t"),
+    ("SELECT a FROM (SELECT * FROM (SELECT id AS a, 1 / 0 AS b FROM t) r) q", "1"),
     ("WITH unused AS (SELECT 1 / 0) SELECT 60 * 60", "3600"),
+    ("WITH p AS (SELECT 0 AS d) SELECT CASE WHEN d = 0 THEN 0 ELSE 10 / 0 END FROM p", "0"),
+];
+
+/// PostgreSQL computes the failing constant, and the node cannot be sure of that.
+const DOUBTFUL: Cases = &[
+    ("SELECT * FROM (SELECT 1 / 0) q WHERE false", "22012"),
+    ("SELECT EXISTS (SELECT FROM t WHERE id = 9 AND f = 1 / 0)", "22012"),
+    ("SELECT EXISTS (SELECT 1 / 0 FROM t WHERE id = 9 OFFSET 1)", "22012"),
+    ("SELECT CASE WHEN id > 0 AND true THEN 1 / 0 ELSE id END FROM t WHERE id = 9", "22012"),
+    ("SELECT CASE WHEN a = 1 THEN 1 ELSE 1 / 0 END FROM (SELECT 1 AS a LIMIT 1) q", "22012"),
+    ("SELECT a FROM (SELECT DISTINCT id AS a, 1 / 0 FROM t WHERE id = 9) q", "22012"),
+    ("WITH u AS (SELECT id, 1 / 0 FROM t WHERE id = 9) SELECT 1 FROM u, u again", "22012"),
+    ("WITH u AS MATERIALIZED (SELECT id, 1 / 0 FROM t WHERE id = 9) SELECT id FROM u", "22012"),
+];
+
+const INDEXES: Cases = &[
+    ("CREATE INDEX i ON t ((id::text), (id / 10), (f * 2)) WHERE id % 2 = 0 AND f > 0.5", ""),
+    ("CREATE INDEX i ON t (id) WHERE id * id > 0; INSERT INTO t (id) VALUES (4000000000)", "22003"),
+    ("CREATE INDEX i ON t ((id * id)); INSERT INTO t (id) VALUES (2) RETURNING id", "2"),
+    ("CREATE INDEX i ON g ((c * c)); UPDATE g SET c = 50000", "22003"),
+    ("CREATE INDEX i ON g ((c * c)) WHERE c < 100; UPDATE g SET c = 50000 RETURNING c", "50000"),
+    (
+        "CREATE INDEX i ON g ((c * c)); INSERT INTO g VALUES (1, 1, 50000) ON CONFLICT DO NOTHING",
+        "",
+    ),
 ];
 
 /// Each has PostgreSQL's outcome. The node refuses it.
@@ -62,7 +89,6 @@ const REFUSED: Cases = &[
     ("CREATE TABLE l (k int PRIMARY KEY, a varchar[], b text[]); SELECT a && b FROM l", "42883"),
     ("SELECT date '2027-01-05' + 2147483647 WHERE false", "22008"),
     ("CREATE INDEX i ON t ((10 / id)); INSERT INTO t (id) VALUES (0)", "22012"),
-    ("CREATE INDEX i ON t (id) WHERE id * id > 0; INSERT INTO t (id) VALUES (4000000000)", "22003"),
     ("CREATE INDEX i ON t ((word::int))", "22P02"),
 ];
 
@@ -122,15 +148,38 @@ fn a_row_that_a_conflict_leaves_out_is_computed_all_the_same() {
     check(&mut client, LEFT_OUT);
 }
 
-/// PostgreSQL skips that branch only if the parameter is NULL.
+#[test]
+fn a_failing_constant_that_postgresql_leaves_out_fails_nothing() {
+    check(&mut start().1, PLANNED);
+}
+
+#[test]
+fn an_index_on_arithmetic_is_taken_and_keeps_out_a_row_that_overflows() {
+    let (_cluster, mut client) = start();
+    client.simple(GENERATED).unwrap();
+    check(&mut client, INDEXES);
+    // One that only SQLite's dialect can make keeps its meaning there.
+    let own = "SET meshrow.dialect = sqlite; CREATE INDEX i ON g (10 / c, CAST(c AS INTEGER) * c)";
+    client.simple(&format!("{own}; RESET meshrow.dialect")).unwrap();
+    check(&mut client, &[("INSERT INTO g VALUES (2, 1, 0), (3, 1, 50000)", "")]);
+}
+
 #[tokio::test]
-async fn a_failing_constant_behind_a_parameter_is_refused() {
+async fn a_null_parameter_spares_the_arithmetic_in_its_branch_of_a_case() {
     let (_cluster, client) = crate::Cluster::start(1).await;
     client.batch_execute(SCHEMA).await.unwrap();
     for branch in ["WHEN id = $1", "WHEN NOT (id + $1 > 0)", "id + $1 WHEN id"] {
         let sql = format!("SELECT CASE {branch} THEN 1 / 0 ELSE id END FROM t");
-        assert_eq!(crate::state(client.query(&sql, &[&9_i64]).await), "0A000", "{sql}");
+        let row = client.query_one(&sql, &[&None::<i64>]).await.expect(&sql);
+        assert_eq!(row.get::<_, i64>(0), 1, "{sql}");
     }
+    let sql = "SELECT CASE WHEN id = $1 THEN 1 / 0 ELSE id END FROM t";
+    for id in [1_i64, 9] {
+        assert_eq!(crate::state(client.query(sql, &[&id]).await.map(drop)), "22012");
+    }
+    let sql = "SELECT CASE WHEN $1 THEN 1 / 0 END FROM t WHERE id = 9";
+    assert!(client.query(sql, &[&false]).await.unwrap().is_empty());
+    assert_eq!(crate::state(client.query(sql, &[&true]).await.map(drop)), "22012");
 }
 
 #[test]
@@ -140,7 +189,7 @@ fn the_expected_rejections_are_those_of_postgresql() {
     let mut client = server.connect();
     client.simple(SCHEMA).unwrap();
     client.simple(GENERATED).unwrap();
-    [SPELLINGS, CONSTANTS, DOUBTFUL, REFUSED, ARRAYS, LEFT_OUT]
+    [SPELLINGS, CONSTANTS, PLANNED, DOUBTFUL, INDEXES, REFUSED, ARRAYS, LEFT_OUT]
         .into_iter()
         .for_each(|cases| check(&mut client, cases));
 }

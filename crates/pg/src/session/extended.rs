@@ -11,7 +11,7 @@ use pgwire::messages::extendedquery::{
 
 use super::names::Names;
 use super::prepare::Source;
-use super::{Outcome, Session};
+use super::{Outcome, Session, unhurried};
 use crate::error::{Error, Result, fail, state};
 use crate::prepared::Prepared;
 use crate::rows::{Layout, is_binary, result_changed};
@@ -255,7 +255,11 @@ impl Session {
                 .decode(bytes, is_binary(formats, at), announced, &prepared.reading.zone)
                 .map_err(|it| Error { message: format!("${}: {}", at + 1, it.message), ..it }),
         };
-        let values = (0..prepared.bound).map(decode).collect::<Result<_>>()?;
+        let values = (0..prepared.bound).map(decode).collect::<Result<Vec<_>>>()?;
+        if let Some(text) = &prepared.doubtful {
+            let schema = Box::pin(self.schema()).await?;
+            unhurried(text, || prepared.check_values(text, &values, &schema))?;
+        }
         let layout = Layout { announced, formats: results, ..Layout::of(&prepared) };
         Ok(Portal {
             bind,

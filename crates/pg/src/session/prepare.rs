@@ -138,6 +138,9 @@ impl Session {
         };
         let values = lifted.values.iter().zip(&prepared.parameters).map(value);
         let values = values.collect::<Result<Vec<_>>>()?;
+        if let Some(text) = &prepared.doubtful {
+            prepared.check_values(text, &values, schema)?;
+        }
         // As a constant, such a value fails the statement even if that finds no row.
         if !prepared.assigned.iter().all(|it| it.fits(&prepared.parameters, &values)) {
             fail!(BAD_TEXT, "a value does not fit its column");

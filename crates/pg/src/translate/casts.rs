@@ -140,6 +140,7 @@ impl Translator<'_> {
             (Kind::Unknown, Origin::Constant(Value::Text(text))) => return self.literal(text, to),
             (Kind::Unknown, _) => to,
             (Kind::Any, _) if context == Context::Explicit || to == Type::Text => {
+                self.counts.risks += usize::from(!to.is_text());
                 let sql = format!("pg_cast_any({}, {}, 'UTC')", term.sql, to.oid());
                 return Ok(Term::new(sql, to));
             }
@@ -162,8 +163,9 @@ impl Translator<'_> {
             return rejected(state, format!("cannot use type {} as {}", from.name(), to.name()));
         }
         self.audit_cast(&term, from, to, context);
+        let is_printed = |kind: Type| kind.is_time() || kind.element().is_some();
         self.folding.printings +=
-            usize::from(to.is_text() && (from.is_time() || from.element().is_some()));
+            usize::from(to.is_text() && is_printed(from) || from.is_text() && is_printed(to));
         if from.is_reference() && to.is_text() || from.is_text() && to.is_reference() {
             return self.look_up(&term, from, to);
         }
@@ -186,6 +188,11 @@ impl Translator<'_> {
         {
             return Ok(Term::constant(value, to).whole_if(from.is_integer()));
         }
+        let is_safe = to.is_text()
+            || from.is_time() && to.is_time()
+            || from.is_integer() && (to.is_float() || to == Type::Numeric)
+            || from == Type::Bool;
+        self.counts.risks += usize::from(!is_safe);
         let zone = self.zone_for(if from == Type::Timestamptz { from } else { to });
         let sql = format!("pg_cast({}, {}, {}, {zone})", term.sql, from.oid(), to.oid());
         Ok(Term { not_null: term.not_null, is_whole: from.is_integer(), ..Term::new(sql, to) })

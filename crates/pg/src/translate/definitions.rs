@@ -10,11 +10,11 @@ use sqlparser::ast::Expr;
 use super::comparisons::check_comparable;
 use super::expressions::bare;
 use super::functions::arguments_of;
-use super::mends::calls;
 use super::scope::{Column, Scope};
 use super::sources::{marked, marked_kind, needs_mark, stored};
 use super::stored::Audit;
 use super::targets::Target;
+use super::targets::{ARITHMETIC, has_cast};
 use super::term::Kind;
 use super::{Stop, Translator, parser, rejected, unsupported};
 use crate::error::{Error, Result, fail};
@@ -24,8 +24,6 @@ use crate::types::Type;
 
 /// How a default of `now()` is stored. Its case lets the catalog show it as it was written, which tools compare.
 pub(crate) const STORED_NOW: &str = "current_timestamp";
-
-const MAY_FAIL: [&str; 3] = ["pg_arithmetic", "pg_cast", "pg_cast_any"];
 
 /// The columns that those expressions can name.
 pub(crate) struct Definitions<'a> {
@@ -107,7 +105,8 @@ impl<'a> Definitions<'a> {
     }
 
     /// An index changes no answer, so it need only be one that PostgreSQL may take. But there a row is
-    /// refused if its entry cannot be computed, and SQLite would index it.
+    /// refused if its entry cannot be computed, and SQLite would index it. So what can fail must be
+    /// something that [writes check](Translator::row_checks).
     pub fn check_indexed(&self, expression: &[Token]) -> Result<()> {
         let mut translator = self.translator();
         translator.scopes.push(self.scope());
@@ -115,9 +114,12 @@ impl<'a> Definitions<'a> {
             translator.term(expr).and_then(|term| check_comparable(&term).map(|()| term.sql))
         }) {
             Err(Stop::NotPostgres(error)) => Err(error),
-            Ok(sql) if calls(&sql).iter().any(|it| MAY_FAIL.contains(it)) => Err(
-                Error::unsupported("an index on arithmetic or a cast, which may fail for a row,"),
-            ),
+            Ok(_) if translator.counts.risks > 0 => Err(Error::unsupported(
+                "an index on a cast that may fail, or on a division by what may be zero,",
+            )),
+            Ok(sql) if sql.contains(ARITHMETIC) && has_cast(expression) => {
+                Err(Error::unsupported("an index on both arithmetic and a cast"))
+            }
             _ => Ok(()),
         }
     }

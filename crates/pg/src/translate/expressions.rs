@@ -51,7 +51,8 @@ impl Translator<'_> {
         let uses = self.scopes.last().map_or(0, |it| it.uses.count());
         let operands = self.operand_count();
         let mark = self.mark();
-        let term = check_grouping(expr).and_then(|()| deeper(|| self.any_term(expr)));
+        let term = check_grouping(expr)
+            .and_then(|()| deeper(|| self.planned(expr, |it| it.any_term(expr))));
         let term = term.or_else(|stop| self.pass_over(stop, depth))?;
         self.note_constant(mark, &term.sql);
         self.audit_mends(expr, &term, operands);
@@ -172,11 +173,18 @@ impl Translator<'_> {
             Expr::BinaryOp { left, op, right } => match symbol(op) {
                 Some(word @ ("AND" | "OR")) => self.guarded(|it| {
                     let (mark, left) = (it.mark(), it.condition(left)?);
-                    let test = if word == "AND" { "IS NOT 0" } else { "IS NOT 1" };
-                    it.guard(it.is_constant_since(mark), &left, test);
-                    let (mark, right) = (it.mark(), it.condition(right)?);
-                    it.folding.may_decide |= it.is_constant_since(mark);
-                    truth(format!("({left} {word} {right})"))
+                    let deciding = u8::from(word == "OR");
+                    it.guard(it.is_constant_since(mark), &left, &format!("IS NOT {deciding}"));
+                    let (middle, right) = (it.mark(), it.condition(right)?);
+                    it.folding.may_decide |= it.is_constant_since(middle);
+                    // SQLite may compute both sides, where PostgreSQL stops at the left.
+                    truth(match it.is_constant_since(mark) && right.contains("pg_") {
+                        true => format!(
+                            "(CASE {left} WHEN {deciding} THEN {deciding} WHEN 1 - {deciding} \
+                             THEN {right} ELSE NULL {word} {right} END)"
+                        ),
+                        false => format!("({left} {word} {right})"),
+                    })
                 }),
                 Some(sign @ ("=" | "<>" | "<" | "<=" | ">" | ">=")) => {
                     self.comparison(left, sign, right)
@@ -199,6 +207,7 @@ impl Translator<'_> {
                 self.guarded(|it| it.case(operand.as_deref(), conditions, else_result.as_deref()))
             }
             Expr::Exists { subquery, negated } => {
+                self.expect_results(Some(super::planning::Results::Pruned));
                 let sql =
                     format!("(EXISTS ({}))", self.optional(|it| it.query(subquery))?.render());
                 Ok(negate(Term::new(sql, Type::Bool), *negated))
@@ -267,7 +276,8 @@ impl Translator<'_> {
                     }
                     _ => Kind::Opaque,
                 };
-                Ok(Term::parameter(at, kind).padded(Padding::of_parameter(self.parameters[at])))
+                let padding = Padding::of_parameter(self.parameters[at]);
+                Ok(self.planned_parameter(at, Term::parameter(at, kind).padded(padding)))
             }
             _ => unsupported(format_args!("the constant {:.80}", value.to_string())),
         }
@@ -316,21 +326,23 @@ impl Translator<'_> {
         }
         let (mut tests, mut results) = (Vec::new(), Vec::new());
         for CaseWhen { condition, result } in arms {
-            let mark = self.mark();
+            let (mark, mut is_null) = (self.mark(), false);
             let test = match &subject {
                 Some(subject) => {
                     let value = self.term(condition)?;
+                    is_null = subject.sql == "NULL" || value.sql == "NULL";
                     self.charge(subject.sql.len())?;
                     self.compare(subject.clone(), "=", value)?.sql
                 }
                 None => self.condition(condition)?,
             };
-            let is_constant = has_constant_subject && self.is_constant_since(mark);
+            let is_constant = is_null || has_constant_subject && self.is_constant_since(mark);
+            let planned = if is_null { "NULL" } else { &test };
             results.push(self.guarded(|it| {
-                it.guard(is_constant, &test, "IS 1");
+                it.guard(is_constant, planned, "IS 1");
                 it.term(result)
             })?);
-            self.guard(is_constant, &test, "IS NOT 1");
+            self.guard(is_constant, planned, "IS NOT 1");
             tests.push(test);
         }
         // PostgreSQL looks at the type after `ELSE` first.

@@ -2,10 +2,10 @@
 //!
 //! An error there fails the statement, even if no row needs the value. PostgreSQL skips what a constant
 //! condition rules out, and so does this. It skips more, such as a subquery's unused results. Where it
-//! might, a constant that fails gets a refusal in place of its own error.
+//! might, [`planning`](super::planning) looks closer. A doubt that remains gets a refusal.
 
-use super::{MAX_COLUMNS, Result, Stop, Translator, unsupported};
-use crate::error::state;
+use super::{MAX_COLUMNS, Result, Stop, Translator};
+use crate::error::{Error, state};
 use crate::schema::Schema;
 
 #[derive(Default)]
@@ -17,11 +17,15 @@ pub(super) struct Folding {
     pub optional: usize,
     /// Planning may make a constant of a guard, through a NULL, a parameter or a subquery's column.
     pub may_decide: bool,
-    /// How many times and arrays have become text. PostgreSQL leaves that until a row needs it.
+    /// How many times and arrays have become text, or come from it. PostgreSQL leaves that until a
+    /// row needs it, or until it estimates a condition.
     pub printings: usize,
+    /// How many of the variables planning has made constants of.
+    pub settled: usize,
 }
 
-struct Constant {
+#[derive(Clone)]
+pub(super) struct Constant {
     /// In SQLite's dialect, with the guards that are constants.
     sql: String,
     is_optional: bool,
@@ -43,7 +47,23 @@ impl Folding {
         self.constants.extend(later.into_iter().filter(|it| it.is_optional || it.is_guarded));
     }
 
-    pub fn check(&self, schema: &Schema) -> Result<()> {
+    pub fn take_since(&mut self, mark: Mark) -> Vec<Constant> {
+        self.constants.split_off(mark.constants)
+    }
+
+    /// Keeps it with the guards that hold here.
+    pub fn note(&mut self, mut constant: Constant) {
+        let known = Vec::from_iter(self.guards.iter().flatten().map(String::as_str)).join(" AND ");
+        if !known.is_empty() {
+            constant.sql = format!("iif({known}, {}, NULL)", constant.sql);
+        }
+        constant.is_guarded |= self.guards.contains(&None);
+        constant.is_optional |= self.optional > 0;
+        self.constants.push(constant);
+    }
+
+    /// Fails if PostgreSQL is sure to. Gives a refusal if it may.
+    pub fn check(&self, schema: &Schema) -> Result<Option<Error>> {
         let is_sure = |it: &&Constant| !(it.is_optional || it.is_guarded && self.may_decide);
         let failure = |all: Vec<&Constant>| {
             all.chunks(MAX_COLUMNS).find_map(|some| {
@@ -54,16 +74,17 @@ impl Folding {
         };
         let (sure, others) = self.constants.iter().partition(is_sure);
         failure(sure).map_or(Ok(()), |error| Err(Stop::Refused(error)))?;
-        failure(others).map_or(Ok(()), |error| {
-            unsupported(format_args!("a constant that fails ({}) in this place", error.message))
-        })
+        Ok(failure(others).map(|Error { message, .. }| {
+            Error::unsupported(format_args!("a constant that fails ({message}) in this place"))
+        }))
     }
 }
 
 impl Translator<'_> {
     pub(super) fn mark(&self) -> Mark {
         let counts = self.counts;
-        let variables = counts.variables + counts.queries + counts.random_values;
+        let variables =
+            counts.variables + counts.queries + counts.random_values - self.folding.settled;
         Mark {
             constants: self.folding.constants.len(),
             variables,
@@ -78,19 +99,20 @@ impl Translator<'_> {
         if !self.is_constant_since(mark) || !sql.contains("pg_") {
             return;
         }
-        let Folding { constants, guards, optional, printings, .. } = &mut self.folding;
-        let known = Vec::from_iter(guards.iter().flatten().map(String::as_str)).join(" AND ");
-        let sql = match known.is_empty() {
-            true => sql.to_owned(),
-            false => format!("iif({known}, {sql}, NULL)"),
-        };
-        constants.truncate(mark.constants);
-        let is_guarded = guards.contains(&None);
-        constants.push(Constant {
-            sql,
-            is_optional: *optional > 0 || *printings > mark.printings,
-            is_guarded,
-        });
+        let is_optional = self.folding.printings > mark.printings;
+        if is_optional && self.planning.is_some() && !self.is_filter {
+            return;
+        }
+        // Planning may have put a value in the place of the earlier ones.
+        if self.planning.is_none() {
+            self.folding.constants.truncate(mark.constants);
+        }
+        self.folding.note(Constant { sql: sql.to_owned(), is_optional, is_guarded: false });
+    }
+
+    /// What has been read since `mark` has turned out to be a constant.
+    pub(super) fn settle_since(&mut self, mark: Mark) {
+        self.folding.settled += self.mark().variables - mark.variables;
     }
 
     /// Runs `work`, whose [guards](Self::guard) end with it.

@@ -199,6 +199,7 @@ impl Translator<'_> {
             }
             ("octet_length", [_]) => self.fixed(name, vec![arguments.remove(0).with_spaces()]),
             ("concat", [_, ..]) => {
+                self.folding.printings += 1;
                 Ok(Term::new(format!("concat({})", self.printed(arguments)?), Text))
             }
             (

@@ -21,6 +21,7 @@ mod mends;
 mod operators;
 mod padding;
 mod parser;
+mod planning;
 mod queries;
 mod rarer;
 mod scope;
@@ -44,6 +45,7 @@ use self::arrays::ArrayUses;
 pub(crate) use self::definitions::{Definitions, NewDefault, STORED_NOW};
 pub(crate) use self::described::{Described, MODIFIER_OFFSET};
 use self::folding::Folding;
+use self::planning::Planning;
 use self::scope::{Scope, WithQuery};
 use self::stored::{Audit, ViewKinds};
 pub(crate) use self::stored::{difference_in_query, view_reading};
@@ -84,6 +86,8 @@ pub(crate) struct Translation {
     /// Its constants such as `'t'::regclass`, which must name something even if no row needs them.
     pub references: Vec<String>,
     pub assigned: Vec<Assigned>,
+    /// It has a failing constant, and must pass [`check_plan`] before it runs.
+    pub is_in_doubt: bool,
 }
 
 /// Why there is no translation.
@@ -162,6 +166,8 @@ struct Translator<'a> {
     view_kinds: ViewKinds,
     counts: Counts,
     folding: Folding,
+    /// Present in the second translation of a statement that is in doubt.
+    planning: Option<Planning>,
     /// For the copies that the next step makes of the latest long text.
     room: Reservation,
 }
@@ -175,6 +181,8 @@ struct Counts {
     queries: usize,
     /// Columns, parameters, aggregates, windows and the time.
     variables: usize,
+    /// Casts that fail for some values, and divisions by what may be zero.
+    risks: usize,
     bytes: usize,
 }
 
@@ -208,9 +216,7 @@ pub(crate) fn translate(
         folding,
         ..
     } = translator;
-    if !in_catalog {
-        folding.check(schema)?;
-    }
+    let is_in_doubt = !in_catalog && folding.check(schema)?.is_some();
     Ok(Translation {
         sql,
         parameters,
@@ -220,7 +226,25 @@ pub(crate) fn translate(
         has_wildcard,
         references,
         assigned,
+        is_in_doubt,
     })
+}
+
+/// Fails if PostgreSQL may, as it plans a statement for these values of its parameters.
+pub(crate) fn check_plan(
+    (source, tokens): (&str, &[Token]),
+    (parameters, values): (&[Parameter], &[meshrow_api::Value]),
+    schema: &Schema,
+    reading: &Reading,
+) -> Result<()> {
+    let mut translator = Translator::new(source, schema, reading);
+    (translator.parameters, translator.planning) =
+        (parameters.into(), Some(Planning::with(values)));
+    parser::with_statement(source, tokens, |statement, more_rows| {
+        translator.more_rows = more_rows;
+        translator.statement(statement)
+    })?;
+    translator.folding.check(schema)?.map_or(Ok(()), |refusal| Err(Stop::Refused(refusal)))
 }
 
 impl<'a> Translator<'a> {
@@ -250,6 +274,7 @@ impl<'a> Translator<'a> {
             view_kinds: ViewKinds::default(),
             counts: Counts::default(),
             folding: Folding::default(),
+            planning: None,
             room: Reservation::default(),
         }
     }

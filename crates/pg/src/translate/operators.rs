@@ -4,7 +4,7 @@ use sqlparser::ast::{BinaryOperator, CastKind, Expr, UnaryOperator};
 
 use super::arrays::is_array;
 use super::casts::{Context, opaque};
-use super::term::{Kind, Term};
+use super::term::{Kind, Origin, Term};
 use super::{Result, Translator, rejected, unsupported};
 use crate::types::Type;
 
@@ -207,6 +207,11 @@ impl Translator<'_> {
             (Kind::Unknown, Kind::Unknown) if sign == "^" => (Float8, Float8),
             _ => return no_operator(&left, sign, &right),
         };
+        let is_nonzero = match &right.origin {
+            Origin::Constant(_) => !["0", "(0.0)", "'0'"].contains(&&*right.sql),
+            _ => right.sql.starts_with("nullif(") && right.sql.ends_with(", 0)"),
+        };
+        self.counts.risks += usize::from(matches!(sign, "/" | "%") && !is_nonzero);
         let times = if sign == "-" { -1 } else { 1 };
         let mut operands = |to: Type, also: Type| {
             Ok::<_, super::Stop>(format!(

@@ -10,6 +10,7 @@ use super::comparisons::{check_comparable, check_sortable};
 use super::expressions::{bare, deeper, written_number};
 use super::grouping::{Uses, check_grouped};
 use super::padding::Padding;
+use super::planning::Results;
 use super::scope::{Column, Scope, WithQuery, columns_of, renamed};
 use super::sets::{Sets, set_call};
 use super::term::{Kind, Origin, Term, list};
@@ -121,10 +122,20 @@ fn check_locked(lock: &LockClause, scope: &Scope) -> Result<()> {
     refuse_any(&[(is_padded, "locking the nullable side of an outer join")])
 }
 
+/// What a `LIMIT` or an `OFFSET` leaves of the planner's freedom.
+fn limited(results: Results, query: &Query) -> Option<Results> {
+    match &query.limit_clause {
+        None if query.fetch.is_none() => Some(results),
+        None | Some(ast::LimitClause::LimitOffset { offset: None, .. }) => Some(Results::Pruned),
+        Some(_) => None,
+    }
+}
+
 impl Translator<'_> {
     pub(super) fn query(&mut self, query: &Query) -> Result<Select> {
         clauses::check_query(query)?;
         self.counts.queries += 1;
+        let results = self.expected_results().and_then(|it| limited(it, query));
         let (known, aggregates) = (self.with_queries.len(), self.counts.aggregates);
         let with = self.with(query.with.as_ref())?;
         let keys = match query.order_by.as_ref().map(|order| &order.kind) {
@@ -134,7 +145,7 @@ impl Translator<'_> {
         };
         let has_clauses = query.limit_clause.is_some() || query.fetch.is_some() || !with.is_empty();
         let mut select = match &*query.body {
-            SetExpr::Select(select) => deeper(|| self.select(select, keys, &query.locks))?,
+            SetExpr::Select(select) => deeper(|| self.select(select, keys, &query.locks, results))?,
             body if keys.is_empty() && !has_clauses => self.body(body)?,
             body => {
                 let select = self.body(body)?;
@@ -161,7 +172,7 @@ impl Translator<'_> {
 
     fn body(&mut self, body: &SetExpr) -> Result<Select> {
         deeper(|| match body {
-            SetExpr::Select(select) => self.select(select, &[], &[]),
+            SetExpr::Select(select) => self.select(select, &[], &[], None),
             SetExpr::Query(query) => self.query(query),
             SetExpr::Values(values) => {
                 clauses::check_values(values)?;
@@ -253,6 +264,7 @@ impl Translator<'_> {
     /// A query for `FROM` or `WITH`, with a type for every column.
     pub(super) fn table_query(&mut self, query: &Query) -> Result<Select> {
         let random_values = self.counts.random_values;
+        self.expect_results(Some(Results::Inlined));
         let select = self.optional(|it| it.query(query))?;
         let mut select = self.settled(select)?;
         // This stops SQLite from computing a column again at each use.
@@ -289,6 +301,7 @@ impl Translator<'_> {
         select: &ast::Select,
         keys: &[OrderByExpr],
         locks: &[LockClause],
+        results: Option<Results>,
     ) -> Result<Select> {
         clauses::check_select(select)?;
         let groups = match &select.group_by {
@@ -317,13 +330,15 @@ impl Translator<'_> {
         };
         let count = select.projection.iter().filter(is_set).count();
         let mut sets = (count > 0).then(|| Sets { alias: self.alias(), count, lists: Vec::new() });
-        let columns = self.select_list(&select.projection, sets.as_mut())?;
+        let mut columns = self.select_list(&select.projection, sets.as_mut())?;
         let from = match sets.as_ref().and_then(Sets::source) {
             Some(set) if from.is_empty() => set,
             Some(set) => format!("{from} CROSS JOIN {set}"),
             None => from,
         };
         let is_aggregate = aggregates != self.counts.aggregates;
+        let is_plain = !is_aggregate && count == 0 && groups.is_empty() && keys.is_empty();
+        self.plan_results(&mut columns, results.filter(|_| is_plain && select.distinct.is_none()));
         let mut tail = if from.is_empty() { from } else { format!(" FROM {from}") };
         let uses = self.own_uses().count();
         tail += &self.filter("WHERE", select.selection.as_ref())?;
@@ -526,17 +541,27 @@ impl Translator<'_> {
             // Under RECURSIVE, these names hide tables before their queries are translated.
             for later in with.cte_tables[at..].iter().rev().filter(|_| with.recursive) {
                 let name = folded(&later.alias.name)?;
-                self.with_queries.push(WithQuery { name, alias: alias.clone(), columns: None });
+                self.with_queries.push(WithQuery {
+                    name,
+                    alias: alias.clone(),
+                    columns: None,
+                    part: None,
+                });
             }
             let random_values = self.counts.random_values;
-            let (sql, columns) = self.optional(|it| it.with_query(cte, with.recursive))?;
+            let mark = self.mark();
+            let (sql, mut columns) = self.optional(|it| it.with_query(cte, with.recursive))?;
+            if cte.materialized == Some(ast::CteAsMaterialized::Materialized) {
+                self.optional(|it| it.plan_results(&mut columns, None));
+            }
+            let part = self.set_aside(mark, None);
             // Otherwise SQLite runs it again for each row of a query that a subquery depends on.
             let once =
                 if random_values == self.counts.random_values { "" } else { "MATERIALIZED " };
             self.with_queries.truncate(known);
             let columns = Some(renamed(columns, &cte.alias)?);
             definitions.push(format!("{alias} AS {once}({sql})"));
-            self.with_queries.push(WithQuery { name, alias, columns });
+            self.with_queries.push(WithQuery { name, alias, columns, part });
         }
         Ok(format!("WITH {} ", definitions.join(", ")))
     }

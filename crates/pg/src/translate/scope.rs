@@ -15,11 +15,13 @@ pub(super) struct Column {
     pub is_bare: bool,
     /// PostgreSQL took its name from an expression, so in a view SQLite may know it by another.
     pub is_unnamed: bool,
+    /// What [planning](super::planning) has set aside for it.
+    pub part: Option<usize>,
 }
 
 impl Column {
     pub fn new(name: String, term: Term) -> Self {
-        Self { name, term, is_bare: false, is_unnamed: false }
+        Self { name, term, is_bare: false, is_unnamed: false, part: None }
     }
 
     pub fn is_called(&self, name: &str) -> bool {
@@ -56,6 +58,8 @@ pub(super) struct WithQuery {
     pub alias: String,
     /// Absent until they are known.
     pub columns: Option<Vec<Column>>,
+    /// As for a column.
+    pub part: Option<usize>,
 }
 
 impl Scope {

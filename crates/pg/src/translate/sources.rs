@@ -135,7 +135,7 @@ impl Translator<'_> {
                     let column = column.clone();
                     scope.uses.note_column(&column);
                     self.audit_column(qualifiers.last(), name, depth);
-                    return Ok(column.term);
+                    return Ok(self.planned_column(column));
                 }
                 Some(None) if !qualifiers.is_empty() => break,
                 _ => {}
@@ -192,15 +192,23 @@ impl Translator<'_> {
             None => own.term(expr),
         };
         for item in items {
+            let mark = self.mark();
             match item {
                 SelectItem::UnnamedExpr(expr) => {
                     let term = result(self, expr)?;
+                    let part = self.set_aside(mark, Some(&term));
                     let is_unnamed =
                         !matches!(bare(expr), Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-                    columns.push(Column { is_unnamed, ..Column::new(self.label(expr), term) });
+                    columns.push(Column {
+                        is_unnamed,
+                        part,
+                        ..Column::new(self.label(expr), term)
+                    });
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
-                    columns.push(Column::new(folded(alias)?, result(self, expr)?));
+                    let term = result(self, expr)?;
+                    let part = self.set_aside(mark, Some(&term));
+                    columns.push(Column { part, ..Column::new(folded(alias)?, term) });
                 }
                 SelectItem::Wildcard(options) if options.to_string().is_empty() => {
                     if self.scopes.last().is_some_and(|scope| scope.is_reordered) {
@@ -337,6 +345,7 @@ impl Translator<'_> {
             else {
                 return rejected("42703", format!("no such column: {name}, on each side of USING"));
             };
+            [one, other].iter().for_each(|it| _ = self.read_part(it.part));
             tests.push(
                 self.as_filter(|it| it.compare(one.term.clone(), "=", other.term.clone()))?.sql,
             );
@@ -435,10 +444,15 @@ impl Translator<'_> {
         }
         let (name, is_bare) = (unqualified(full, "public")?, full.0.len() == 1);
         if let Some(query) = self.with_queries.iter().rev().find(|it| is_bare && it.name == name) {
-            let Some(columns) = query.columns.as_ref().map(|it| columns_of(alias, it)) else {
+            let Some(mut columns) = query.columns.as_ref().map(|it| columns_of(alias, it)) else {
                 return unsupported(format_args!("this use of {name} before it is defined"));
             };
-            return Ok((query.alias.clone(), Relation { name, columns, ..Relation::default() }));
+            let (sql, part) = (query.alias.clone(), query.part);
+            // One that is read twice is computed apart, and whole.
+            if self.read_part(part) {
+                self.plan_results(&mut columns, None);
+            }
+            return Ok((sql, Relation { name, columns, ..Relation::default() }));
         }
         self.check_found(full)?;
         self.note_read(&name);
@@ -493,6 +507,7 @@ impl Translator<'_> {
                 *index = Index::starting_with(&self.schema.catalog, table, column);
             }
             Column {
+                part: None,
                 name: column.name.clone(),
                 term: Term { not_null: is_key || column.not_null, ..term },
                 is_bare: names::has_bare_column(table, &column.name),

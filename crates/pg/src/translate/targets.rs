@@ -4,9 +4,9 @@ use std::collections::HashSet;
 use std::mem::replace;
 
 use meshrow_api::Value;
-use meshrow_schema::lexer::tokenize;
+use meshrow_schema::lexer::{Token, tokenize};
 use meshrow_schema::quote_text;
-use meshrow_schema::{Column, Generated, Table};
+use meshrow_schema::{Column, Generated, IndexText, Table, quote};
 use meshrow_values::{Zone, cast};
 use sqlparser::ast::{Expr, ObjectName};
 
@@ -31,6 +31,14 @@ pub(super) struct Target<'t> {
     is_marked: bool,
     /// Its default by the transaction's time, if that reads SQLite's clock.
     exact_default: Option<&'t str>,
+}
+
+/// Starts a translated operation that can overflow.
+pub(super) const ARITHMETIC: &str = "pg_arithmetic(";
+
+/// In stored SQL a cast has one of SQLite's few types, and no longer says which of PostgreSQL's it had.
+pub(super) fn has_cast(expression: &[Token]) -> bool {
+    expression.iter().any(|it| it.is("CAST") || it.text.starts_with(':'))
 }
 
 /// A parameter that is a column's new value.
@@ -288,9 +296,53 @@ impl Translator<'_> {
                 |name: String| marked().any(|it| it.column.name.eq_ignore_ascii_case(&name));
             let is_met = tokenize(check).iter().any(|it| is_marked(it.unquoted()));
             let sql = is_met.then(|| self.on_written_row(targets.table, row, check))?.ok()?.sql;
-            sql.contains("pg_arithmetic(").then(|| format!("iif({sql}, NULL, NULL)"))
+            sql.contains(ARITHMETIC).then(|| format!("iif({sql}, NULL, NULL)"))
         };
         checks.iter().filter_map(check).collect()
+    }
+
+    /// All that is checked on a row once it is written: that, and the arithmetic of the indexes.
+    pub(super) fn row_checks(
+        &mut self,
+        targets: &Targets,
+        assigned: Option<&[Target]>,
+    ) -> Result<Vec<String>> {
+        let (table, row) = (targets.table, quote(&targets.table.name));
+        let mut checks = self.generated_checks(targets, assigned, &row)?;
+        let is_written = |word: &Token| {
+            let is_assigned = |column: &Column| {
+                assigned.is_none_or(|all| all.iter().any(|it| it.column.id == column.id))
+            };
+            table
+                .column(&word.unquoted())
+                .is_some_and(|it| it.generated.is_some() || is_assigned(it))
+        };
+        for index in self.schema.catalog.indexes.iter().filter(|it| it.table == table.name) {
+            let tokens = tokenize(&index.sql);
+            let computes = tokens.iter().any(|it| it.is_any(&["+", "-", "*", "/", "abs"]));
+            let is_met = computes && tokens.iter().any(is_written);
+            let Some(IndexText { terms, condition }) =
+                is_met.then(|| IndexText::of(&index.sql)).flatten()
+            else {
+                continue;
+            };
+            // What the port would not have taken keeps the meaning that it has in SQLite's dialect.
+            let mut translated = |text: &str| {
+                let risks = self.counts.risks;
+                let sql = self.on_written_row(table, &row, text).ok()?.sql;
+                let is_lost = sql.contains(ARITHMETIC) && has_cast(&tokenize(text));
+                (risks == self.counts.risks && !is_lost).then_some(sql)
+            };
+            let Some(condition) = translated(condition.as_deref().unwrap_or("true")) else {
+                continue;
+            };
+            let terms = terms.iter().filter_map(|it| translated(it));
+            let terms: String =
+                terms.map(|it| format!("iif({it} IS NULL, NULL, NULL), ")).collect();
+            let check = format!("iif({condition}, coalesce({terms}NULL, NULL), NULL)");
+            checks.extend(check.contains(ARITHMETIC).then_some(check));
+        }
+        Ok(checks)
     }
 
     fn on_written_row(&mut self, table: &Table, row: &str, expression: &str) -> Result<Term> {

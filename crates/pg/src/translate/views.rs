@@ -95,7 +95,8 @@ impl<'a> Translator<'a> {
     ) -> (String, Vec<Column>) {
         let view = self.schema.catalog.views.iter().find(|it| it.name.eq_ignore_ascii_case(name));
         // A column that has been added since, and that a `*` takes in, may have no translation.
-        if let Some(view) = view.filter(|it| it.is_marked() && self.audit.is_none())
+        if let Some(view) =
+            view.filter(|it| it.is_marked() && self.audit.is_none() || self.planning.is_some())
             && let Ok(translated) = self.translated_view(view, &described, alias)
         {
             return translated;

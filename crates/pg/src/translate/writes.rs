@@ -126,7 +126,7 @@ impl<'a> Translator<'a> {
             }
             Some(_) => return unsupported("this form of ON CONFLICT"),
         }
-        let checks = self.generated_checks(all, None, &quote(&table.name))?;
+        let checks = self.row_checks(all, None)?;
         self.returning(sql, insert.returning.as_deref(), &checks)
     }
 
@@ -336,7 +336,7 @@ impl<'a> Translator<'a> {
         let from = if from.is_empty() { from } else { format!(" FROM {from}") };
         let condition = self.filter("WHERE", update.selection.as_ref())?;
         let sql = format!("UPDATE {} SET {set}{from}{condition}", quote(&table.name));
-        let checks = self.generated_checks(all, Some(&assigned), &quote(&table.name))?;
+        let checks = self.row_checks(all, Some(&assigned))?;
         self.returning(sql, update.returning.as_deref(), &checks)
     }
 
@@ -391,6 +391,7 @@ impl<'a> Translator<'a> {
         };
         let queries = self.counts.queries;
         let mut columns = self.select_list(items, None)?;
+        self.plan_results(&mut columns, None);
         refuse_any(&[
             (queries != self.counts.queries, "a subquery in RETURNING"),
             (columns.iter().any(|it| it.term.sql.contains("\"#")), "RETURNING from another table"),

@@ -116,9 +116,6 @@ impl Tally {
             (Ok(_), Err(it)) if it.message.starts_with("storing the bare number") => {
                 "a bare JSON number"
             }
-            (Ok(_), Err(it)) if it.message.starts_with("a constant that fails") => {
-                "a failing constant that PostgreSQL skips"
-            }
             (Ok(_), _) if has_state(&node, CONFLICT) => "a conflict with the other session",
             (Err(_), Err(_)) => "an error on both",
             _ => {

@@ -39,6 +39,8 @@ A rival with an earlier stamp may itself have lost to a write that the transacti
 
 ## The undo is ordinary SQL
 
+This section and the next describe 0.5.0. [Undo has since been rebuilt](undo.md).
+
 It is a script of guarded statements, each run once for each row, as `COPY` is. Handing the writer ready effects would be quicker. But it would be one more path for large writes, and would go round constraints, grants and capture. As it is, an undo can be undone.
 
 ## Edits made while it runs

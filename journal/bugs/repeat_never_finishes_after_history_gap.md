@@ -6,6 +6,8 @@
 
 **Cause,** by reading. The repeat cannot look that member's writes up, as [after a member has left](repeat_never_finishes_after_member_left.md).
 
-**Fixed in part,** by the same note of unrelated writes. The same cases stay open, and in them the repeat still says to ask again.
+**First fixed in part,** by the same note of unrelated writes. The same cases stay open, and in them the repeat still says to ask again.
 
-**Tests.** `a_repeat_does_without_the_history_of_a_member_that_wrote_only_other_rows`. `known_issue_that_a_repeat_puts_no_edit_back_if_a_write_after_the_undo_is_in_no_history` shows what is open.
+**Fix.** [Undo was rebuilt](../undo.md), and the first fix went. An undo is refused before any row changes, so only a forced one needs to be run again.
+
+**Tests.** `an_undo_needs_force_once_a_later_write_is_in_no_history_and_no_log`.

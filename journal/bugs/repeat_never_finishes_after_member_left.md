@@ -8,11 +8,11 @@
 
 The fleet also forgets when a closed origin last wrote. So even a member that had written nothing seemed to have writes up to its end.
 
-**Fixed in part.** An undo that awaits a repeat now reads its whole log, and notes the times in which each origin wrote none of its rows. Each repeat adds to that note. So does each seal that closes an origin, with the time since its last write. A repeat does not look those times up.
+**First fixed in part.** An undo that awaits a repeat now reads its whole log, and notes the times in which each origin wrote none of its rows. Each repeat adds to that note. So does each seal that closes an origin, with the time since its last write. A repeat does not look those times up.
 
 **Cost.** An undo that stays unfinished reads the log once more, and syncs its note twice more. The writer looks at each transaction to see if it is a seal.
 
-**Still open.** A repeat still needs a member's history if that wrote one of those rows, or wrote anything that no try of the undo found in the log, such as after the latest try. It then gets `token_expired`, and the edits stay overwritten.
+**What that left.** A repeat still needs a member's history if that wrote one of those rows, or wrote anything that no try of the undo found in the log, such as after the latest try. It then gets `token_expired`, and the edits stay overwritten.
 
 | Option | Why it lost |
 |---|---|
@@ -20,4 +20,6 @@ The fleet also forgets when a closed origin last wrote. So even a member that ha
 | Ask the rows' versions | They are pruned soon after the absent member returns |
 | Look through the log before each cut | Not tried. Each cut would wait for it, and it misses what comes in a snapshot |
 
-**Tests.** `a_repeat_puts_an_edit_back_once_a_later_writer_has_left` and `a_repeat_that_needs_a_former_members_history_does_not_advise_another`. `known_issue_that_a_repeat_puts_no_edit_back_once_a_member_that_wrote_after_the_undo_has_left` shows what is open.
+**Fix.** [Undo was rebuilt](../undo.md), and the first fix went. An undo is refused before any row changes, so only a forced one needs to be run again.
+
+**Tests.** `it_needs_force_too_once_that_writes_member_has_left`.

@@ -53,14 +53,14 @@ pub struct Undo {
     pub transaction: HistoryEntry,
     /// The new transaction's, if one was written.
     pub token: Option<String>,
-    /// The token of an earlier undo, if that is why there is nothing to do.
+    /// The token of an earlier undo. There is then nothing to do, unless that one was forced.
     pub already_undone: Option<String>,
     pub tables: Vec<TableChanges>,
     /// How many rows it leaves alone, in whole or in part.
     pub left_rows: u64,
     /// Up to 10,000 of those.
     pub left: Vec<LeftAlone>,
-    /// Their writes that have yet to spread were not taken into account.
+    /// The members that it was forced past.
     pub unasked: Vec<Unasked>,
     pub notes: Vec<String>,
 }

@@ -27,10 +27,8 @@ pub struct HistoryFilter {
 /// How an undo runs.
 #[derive(Clone, Debug, Default)]
 pub struct UndoOptions {
-    /// Go by values alone where history is missing, and leave out what the schema no longer has.
+    /// Pass absent members and gaps in history, and leave out what the schema no longer has.
     pub force: bool,
-    /// The tokens of transactions whose writes it need not keep.
-    pub ignore: Vec<String>,
     /// How many of the rows that are left alone to pass over in the list.
     pub skip: u64,
 }
@@ -63,7 +61,7 @@ impl Client {
         self.ask_undo(Method::GET, token, options).await
     }
 
-    /// Writes the inverse of a transaction, but for what has been written since. It is safe to repeat.
+    /// Makes the rows what they would be had a transaction never run. It is safe to repeat.
     pub async fn undo(&self, token: &str, options: &UndoOptions) -> Result<Undo, Error> {
         self.ask_undo(Method::POST, token, options).await
     }
@@ -74,11 +72,7 @@ impl Client {
         token: &str,
         options: &UndoOptions,
     ) -> Result<Undo, Error> {
-        let settings = [
-            flag("force", options.force),
-            ("ignore", (!options.ignore.is_empty()).then(|| options.ignore.join(","))),
-            ("skip", Some(options.skip.to_string())),
-        ];
+        let settings = [flag("force", options.force), ("skip", Some(options.skip.to_string()))];
         self.call(self.http.request(method, self.url(&["undo", token], &settings)), SLOW).await
     }
 }

@@ -8,9 +8,11 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use meshrow_core::fleet_state::{Awaited, FleetState};
-use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
+use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
+use meshrow_core::reservation::Answer;
 use meshrow_core::token::Token;
 use meshrow_core::writer::Backlog;
+use meshrow_history::Source;
 use meshrow_model::{ApiError, Code, Statement, StrandedOutcome, StrandedTransaction};
 use meshrow_schema::Change;
 use meshrow_store::{Rehearsals, Request, Script, Statements};
@@ -19,6 +21,7 @@ use parking_lot::Mutex;
 use crate::client::fence::{self, Fence};
 use crate::client::replies::Key;
 use crate::client::shown::Reading;
+use crate::client::undo::UndoWriter;
 use crate::client::{aside, blind, migration};
 use crate::large::Link;
 use crate::large::early::EarlyChange;
@@ -149,6 +152,18 @@ impl Disk {
     pub fn begin_early(&self, change: &Change) -> Option<Arc<EarlyChange>> {
         let Status::Running(origin) = self.shared.queue.lock().status else { return None };
         EarlyChange::make(Link::new(&self.shared, origin), change.encode())
+    }
+
+    /// Begins an attempt at an undo, and gives what the node holds now. This blocks.
+    pub fn begin_undo(&self, source: Source) -> Result<(UndoWriter<'_>, FleetState), ApiError> {
+        UndoWriter::new(&self.shared, source)
+    }
+
+    /// This member's answer to a reservation whose marker it holds, unless it must wait for a vote.
+    pub fn answer_reservation(&self, member: MemberId) -> Option<Answer> {
+        let schema_number = self.with_fleet_state(FleetState::schema_number);
+        let is_fenced = self.shared.queue.lock().fences.hold_writes(schema_number);
+        (!is_fenced).then(|| self.with_fleet_state(|it| Answer::of(it, member)))
     }
 
     /// Resolves when the slow write that runs now, if any, is over.
@@ -300,7 +315,7 @@ impl Disk {
     }
 
     /// The members whose files this node has set aside. This blocks.
-    pub fn set_aside_members(&self) -> Vec<meshrow_core::ids::MemberId> {
+    pub fn set_aside_members(&self) -> Vec<MemberId> {
         crate::recovery::set_aside::members(&self.shared.db_path.with_file_name(""))
     }
 

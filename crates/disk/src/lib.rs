@@ -50,6 +50,7 @@ pub use client::migration::Draft;
 pub use client::replies::memory::{AWAITS_SEAL, time_of_key};
 pub use client::replies::{MAX_KEY_BYTES, REPLIES_KEPT, migration_key};
 pub use client::shown::Reading;
+pub use client::undo::UndoWriter;
 pub use client::written::{Found, Written};
 pub use directory::Directory;
 pub use directory::backup::check_backup;

@@ -9,28 +9,26 @@
 //!   (integer, real, text, blob), and its bytes. These numbers are LEB128, and a real of no bytes
 //!   is NULL.
 //! - `history/runs`: A CRC-32, and then in postcard each origin that has run here, with the times
-//!   of its last write and its last transaction. Then what the node held for each unfinished undo,
-//!   and, since 0.5.0, what each ignored, how far each origin ran here, and when stamps were ahead.
+//!   of its last write and its last transaction. Then how far each origin ran here, and when stamps
+//!   were ahead. Between these, earlier releases kept notes on their undos, which are now empty.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::mapped;
+use meshrow_core::txn::Undo;
 use serde::{Deserialize, Serialize};
 
 use crate::{Span, Spans};
 
 /// A record's length and checksum.
 const FRAME_BYTES: usize = 8;
-/// More than the head of any record.
-const HEAD_BYTES: u64 = 1 << 20;
 
-/// A transaction that changed rows.
+/// A transaction that changed rows, or an undo.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Entry {
     pub stamp: HlcTimestamp,
@@ -41,9 +39,6 @@ pub struct Entry {
     pub rows: Bytes,
     /// The values that it replaced, as [`meshrow_store::OldRows`] reads them, if they were kept.
     pub before: Option<Bytes>,
-    /// With what its source held, this covers the inserts of all rows that it updated. It is kept
-    /// since format 5.
-    pub built_on: Option<Held>,
 }
 
 /// Where a transaction came from.
@@ -53,7 +48,20 @@ pub struct Source {
     pub client: String,
     /// Its statements saw at least this much.
     pub held: Arc<Held>,
+    pub role: Role,
+    /// The token that an undo was given.
     pub undoes: Option<HlcTimestamp>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Role {
+    /// A client's transaction from before format 6. An undo of it may then look like any write in a log.
+    #[default]
+    Early,
+    /// Such an undo, or a transaction that finished one.
+    EarlyUndo,
+    Write,
+    Undo(Undo),
 }
 
 /// The transactions that a node held at one moment.
@@ -71,18 +79,6 @@ impl Held {
         let open = fleet_state.origins().iter().map(|(id, origin)| (*id, origin.time));
         let later = fleet_state.write_times().chain(open).filter(|it| it.1 > floor);
         Self { floor, later: BTreeMap::from_iter(later).into_iter().collect() }
-    }
-
-    /// An [`Entry::built_on`], for a transaction of origin `own` whose source held this much. The
-    /// rows that it updated came from these `inserts`, or from those that were `pruned`.
-    pub fn beyond(&self, own: OriginId, inserts: &[HlcTimestamp], pruned: Micros) -> Self {
-        let is_new =
-            |it: &&HlcTimestamp| it.origin != own && it.time > pruned && !self.covers(**it);
-        let mut later =
-            Vec::from_iter(inserts.iter().filter(is_new).map(|it| (it.origin, it.time)));
-        later.sort_by_key(|&(origin, time)| (origin, Reverse(time)));
-        later.dedup_by_key(|it| it.0);
-        Self { floor: if pruned > self.floor { pruned } else { 0 }, later }
     }
 
     pub(crate) fn origins(&self) -> usize {
@@ -126,12 +122,14 @@ struct Head<'a, H> {
     before_bytes: Option<usize>,
 }
 
-/// Version 0.4.0 reads the first two as an `Option`.
+/// Only the last two are of format 6, and the third is no longer written.
 #[derive(Serialize, Deserialize)]
 enum Ties<H> {
     None,
     Undoes(HlcTimestamp),
     BuiltOn(H, Option<HlcTimestamp>),
+    Write,
+    Undo(Undo, Option<HlcTimestamp>),
 }
 
 impl Entry {
@@ -156,16 +154,17 @@ pub(crate) struct Encoder {
 impl Encoder {
     /// Gives the number of bytes written.
     pub fn write(&mut self, entry: &Entry, out: &mut impl Write) -> io::Result<usize> {
-        let Source { client, held, undoes } = &entry.source;
+        let Source { client, held, role, undoes } = &entry.source;
         let is_same = self.held.replace(held.clone()).is_some_and(|last| Arc::ptr_eq(&last, held));
         let head = Head {
             stamp: entry.stamp,
             since_previous: entry.stamp.time - entry.previous,
             client,
             held: (!is_same).then_some(&**held),
-            ties: match &entry.built_on {
-                Some(inserts) => Ties::BuiltOn(inserts, *undoes),
-                None => undoes.map_or(Ties::None, Ties::Undoes),
+            ties: match *role {
+                Role::Early | Role::EarlyUndo => undoes.map_or(Ties::None, Ties::Undoes),
+                Role::Write => Ties::Write,
+                Role::Undo(undo) => Ties::Undo(undo, *undoes),
             },
             before_bytes: entry.before.as_ref().map(Bytes::len),
         };
@@ -182,21 +181,6 @@ impl Encoder {
     }
 }
 
-/// What a file of this length undoes, if its only record is an undo.
-pub(crate) fn sole_undo(mut file: impl Read, len: u64) -> Option<HlcTimestamp> {
-    let (mut frame, mut head) = ([0; FRAME_BYTES], Vec::new());
-    file.read_exact(&mut frame).ok()?;
-    if u64::from(u32::from_le_bytes(*frame.first_chunk()?)) + FRAME_BYTES as u64 != len {
-        return None;
-    }
-    file.take(HEAD_BYTES).read_to_end(&mut head).ok()?;
-    match postcard::from_bytes::<Head<Held>>(&head).ok()?.ties {
-        Ties::None => None,
-        Ties::Undoes(target) => Some(target),
-        Ties::BuiltOn(_, undoes) => undoes,
-    }
-}
-
 /// A file's entries, up to the first that is cut short or damaged.
 pub(crate) fn decode(mut file: Bytes) -> impl Iterator<Item = Entry> {
     let mut held = Arc::default();
@@ -207,18 +191,18 @@ pub(crate) fn decode(mut file: Bytes) -> impl Iterator<Item = Entry> {
         let (head, rest) = postcard::take_from_bytes::<Head<Held>>(body).ok()?;
         let (rows, before) = rest.split_at(rest.len().checked_sub(head.before_bytes.unwrap_or(0))?);
         head.held.into_iter().for_each(|new| held = Arc::new(new));
-        let (built_on, undoes) = match head.ties {
-            Ties::None => (None, None),
-            Ties::Undoes(target) => (None, Some(target)),
-            Ties::BuiltOn(inserts, undoes) => (Some(inserts), undoes),
+        let (role, undoes) = match head.ties {
+            Ties::None | Ties::BuiltOn(_, None) => (Role::Early, None),
+            Ties::Undoes(it) | Ties::BuiltOn(_, Some(it)) => (Role::EarlyUndo, Some(it)),
+            Ties::Write => (Role::Write, None),
+            Ties::Undo(undo, undoes) => (Role::Undo(undo), undoes),
         };
         let entry = Entry {
             stamp: head.stamp,
             previous: head.stamp.time.checked_sub(head.since_previous)?,
-            source: Source { client: head.client.into(), held: held.clone(), undoes },
+            source: Source { client: head.client.into(), held: held.clone(), role, undoes },
             rows: file.slice_ref(rows),
             before: head.before_bytes.map(|_| file.slice_ref(before)),
-            built_on,
         };
         file = file.slice(end..);
         Some(entry)

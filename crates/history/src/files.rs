@@ -1,8 +1,4 @@
 //! The folder of numbered files that hold the entries, oldest first.
-//!
-//! An undo cannot be finished without its own entry and that of the transaction which it undoes. So
-//! until it is finished, a large one has a file of its own, which does not count against the room.
-//! That is named like any other, since version 0.4.0 must find it too.
 
 use std::collections::VecDeque;
 use std::fs::{self, DirBuilder, File};
@@ -11,12 +7,11 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use meshrow_core::ids::HlcTimestamp;
 use meshrow_store::budget::free_disk;
 
 use crate::ages::{Age, Ages};
 use crate::entry::{self, Encoder};
-use crate::{Bounds, Entry};
+use crate::{Bounds, Entry, Role};
 
 const SEGMENT_BYTES: u64 = 4 << 20;
 /// A file holds at most this part of the bounds, so that little goes early or stays late.
@@ -33,8 +28,6 @@ struct Segment {
     bytes: u64,
     /// The time since its last entry.
     age: Age,
-    /// If it has only an unfinished undo, what that undoes.
-    undoes: Option<HlcTimestamp>,
 }
 
 /// The last segment, while it takes entries.
@@ -91,21 +84,14 @@ pub(crate) fn read(file: io::Result<File>) -> Vec<Entry> {
 }
 
 impl Files {
-    pub fn open(
-        dir: PathBuf,
-        bounds: Bounds,
-        is_unfinished: impl Fn(&HlcTimestamp) -> bool,
-    ) -> Self {
+    pub fn open(dir: PathBuf, bounds: Bounds) -> Self {
         let ages = Ages::read(&dir);
         let describe = |file: fs::DirEntry| {
             let name = file.file_name();
             let number = u64::from_str_radix(name.to_str()?.strip_suffix(".history")?, 16).ok()?;
             let facts = file.metadata().ok()?;
-            let undoes =
-                File::open(file.path()).ok().and_then(|it| entry::sole_undo(it, facts.len()));
-            let undoes = undoes.filter(&is_unfinished);
             let (bytes, age) = (facts.len(), ages.of(number, facts.len()));
-            Some(Segment { number, bytes, age, undoes })
+            Some(Segment { number, bytes, age })
         };
         let found = dir.read_dir().into_iter().flatten().flatten();
         let mut segments = Vec::from_iter(found.filter_map(describe));
@@ -135,23 +121,17 @@ impl Files {
         File::open(self.segments[at.or(Err(io::ErrorKind::NotFound))?].path(&self.dir))
     }
 
-    /// What counts against the room.
     fn bytes(&self) -> u64 {
-        self.segments.iter().filter(|it| it.undoes.is_none()).map(|it| it.bytes).sum()
+        self.segments.iter().map(|it| it.bytes).sum()
     }
 
     fn free_disk(&self) -> u64 {
         free_disk(if self.is_empty() { self.dir.parent().unwrap_or(&self.dir) } else { &self.dir })
     }
 
-    /// The log and the tables each take as much again.
-    pub fn can_keep_undo(&self, bytes: u64) -> bool {
-        bytes <= self.room() / 2 || self.free_disk() >= 3 * bytes + SPARED_BYTES
-    }
-
     /// The most that the files may take now.
     fn room(&self) -> u64 {
-        let left = self.free_disk().saturating_add(self.segments.iter().map(|it| it.bytes).sum());
+        let left = self.free_disk().saturating_add(self.bytes());
         self.bounds.bytes.min(left.saturating_sub(SPARED_BYTES) / ROOM_DIVISOR)
     }
 
@@ -176,12 +156,13 @@ impl Files {
             // One transaction must not push out all others.
             if entry.size() as u64 > room / 2 {
                 entry.before = None;
+                // Only an undo's head counts for later ones.
+                if matches!(entry.source.role, Role::Undo(_)) {
+                    entry.rows.clear();
+                }
             }
             let size = entry.size() as u64;
-            let apart = entry.source.undoes.filter(|_| size >= full);
-            if apart.is_some() {
-                self.finish()?;
-            } else if size > room / 2 {
+            if size > room / 2 {
                 continue;
             } else if bytes + size > room {
                 self.remove_oldest(|files, _| files.bytes() + size > room)?;
@@ -189,23 +170,23 @@ impl Files {
             }
             let open = match self.open {
                 Some(ref mut open) => open,
-                None => self.begin(apart)?,
+                None => self.begin()?,
             };
             let written = open.encoder.write(entry, &mut open.out)? as u64;
             let last = self.segments.back_mut().expect("an open segment is listed");
             (last.bytes, last.age) = (last.bytes + written, age);
-            bytes += if apart.is_some() { 0 } else { written };
-            if last.bytes >= full || apart.is_some() {
+            bytes += written;
+            if last.bytes >= full {
                 self.finish()?;
             }
         }
         self.open.iter_mut().try_for_each(|it| it.out.flush())
     }
 
-    fn begin(&mut self, undoes: Option<HlcTimestamp>) -> io::Result<&mut Open> {
+    fn begin(&mut self) -> io::Result<&mut Open> {
         create_folder(&self.dir)?;
         self.last_number += 1;
-        let segment = Segment { number: self.last_number, bytes: 0, age: Age::zero(), undoes };
+        let segment = Segment { number: self.last_number, bytes: 0, age: Age::zero() };
         let out = BufWriter::with_capacity(64 << 10, File::create_new(segment.path(&self.dir))?);
         self.segments.push_back(segment);
         Ok(self.open.insert(Open { out, encoder: Encoder::default(), since: Instant::now() }))
@@ -226,22 +207,6 @@ impl Files {
     pub fn sync(&mut self) -> io::Result<()> {
         self.take_unsynced().iter().try_for_each(File::sync_data)?;
         meshrow_log::sync_dir(&self.dir)
-    }
-
-    /// Makes the undos that are finished count like other entries. One that would push out most
-    /// others goes instead. `is_finished` is given what each undoes.
-    pub fn release(&mut self, is_finished: impl Fn(HlcTimestamp) -> bool) -> io::Result<()> {
-        let is_due = |it: &Segment| it.undoes.is_some_and(&is_finished);
-        while let Some(at) = self.segments.iter().position(is_due) {
-            let (undo, room) = (&self.segments[at], self.room());
-            if undo.bytes > room / 2 && self.bytes() + undo.bytes > room {
-                undo.remove(&self.dir)?;
-                self.segments.remove(at);
-            } else {
-                self.segments[at].undoes = None;
-            }
-        }
-        Ok(())
     }
 
     /// Removes what is past the bounds.
@@ -284,27 +249,11 @@ impl Files {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Source;
-
-    #[test]
-    fn a_large_undo_has_a_name_that_the_fourth_release_knows_and_stays_apart_after_a_restart() {
-        let (temp, target) = (tempfile::tempdir().unwrap(), HlcTimestamp::default());
-        let bounds = Bounds { bytes: 1 << 20, ..Bounds::default() };
-        let open = || Files::open(temp.path().into(), bounds, |it| *it == target);
-        let source = Source { undoes: Some(target), ..Source::default() };
-        let undo = Entry { source, rows: vec![0; 2 << 20].into(), ..Entry::default() };
-        open().append(&mut [undo]).unwrap();
-        let (mut files, path) = (open(), temp.path().join("0000000000000001.history"));
-        files.trim().unwrap();
-        assert!(path.exists());
-        files.release(|_| true).unwrap();
-        assert!(!path.exists());
-    }
 
     #[test]
     fn a_file_ages_only_while_its_node_runs_whatever_the_clock_says() {
         let (dir, age) = (tempfile::tempdir().unwrap(), Bounds::default().age);
-        let open = || Files::open(dir.path().into(), Bounds::default(), |_| false);
+        let open = || Files::open(dir.path().into(), Bounds::default());
         let mut files = open();
         files.append(&mut [Entry::default()]).unwrap();
         let file = files.open_to_read(1).unwrap();
@@ -322,7 +271,7 @@ mod tests {
     #[test]
     fn a_saved_age_does_not_pass_to_later_entries() {
         let dir = tempfile::tempdir().unwrap();
-        let open = || Files::open(dir.path().into(), Bounds::default(), |_| false);
+        let open = || Files::open(dir.path().into(), Bounds::default());
         for is_removed in [false, true] {
             let mut files = open();
             files.purge().unwrap();

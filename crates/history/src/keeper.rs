@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::control::{Control, Decree, MigrationRows};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
+use meshrow_core::ids::{MemberId, Micros, OriginId};
 use meshrow_core::rows::EffectReader;
 use meshrow_core::txn::Txn;
 use meshrow_model::TableChanges;
@@ -22,7 +22,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::files::{self, Files};
 use crate::runs::Runs;
 use crate::tally::Tally;
-use crate::{Bounds, Entry, Held, Span, Spans, Unfinished};
+use crate::{Bounds, Entry, Held};
 
 const RUNS: &str = "runs";
 /// Entries, but for those of undos, are dropped while this much memory waits for the disk.
@@ -45,7 +45,6 @@ pub struct History {
     /// Whoever holds this may empty the queue.
     files: Mutex<Files>,
     pub(crate) runs: Mutex<Runs>,
-    saving_runs: Mutex<()>,
     /// With the time until which it serves.
     held: Mutex<Option<(Arc<Held>, Instant)>>,
     /// The rows of this node's latest migration, until its decree comes.
@@ -80,7 +79,7 @@ impl History {
             Runs::decode(body).ok().filter(|_| crc32fast::hash(body).to_le_bytes() == *sum)
         });
         let runs = runs.unwrap_or_default();
-        let files = Files::open(dir.clone(), bounds, |it| runs.unfinished_undos.contains_key(it));
+        let files = Files::open(dir.clone(), bounds);
         Arc::new(Self {
             files: Mutex::new(files),
             dir,
@@ -88,7 +87,6 @@ impl History {
             queue: Mutex::default(),
             wake: Condvar::new(),
             runs: Mutex::new(runs),
-            saving_runs: Mutex::default(),
             held: Mutex::default(),
             drafted: Mutex::default(),
             written: Mutex::default(),
@@ -161,66 +159,10 @@ impl History {
         self.enqueue(entries);
     }
 
-    /// Takes the entries of a batch that is not yet committed, and syncs them at once. It is for an undo,
-    /// which cannot be finished after a kill or a power cut without its own entry.
-    pub fn add_ahead(&self, entries: Vec<Entry>) {
-        self.enqueue(entries);
-        let files = &mut *self.files.lock();
-        self.save_queued(files)
-            .and_then(|()| files.sync())
-            .unwrap_or_else(|error| complain(&error));
-    }
-
-    /// The note of the undo of `target`, if that is unfinished.
-    pub fn unfinished_undo(&self, target: HlcTimestamp) -> Option<Unfinished> {
-        self.runs.lock().unfinished_undo(target)
-    }
-
-    /// Sets that, or clears it. This blocks.
-    pub fn set_unfinished_undo(
-        &self,
-        target: HlcTimestamp,
-        note: Option<Unfinished>,
-        now: Micros,
-    ) -> io::Result<()> {
-        self.runs.lock().set_unfinished_undo(target, note, self.expired_until(now));
-        self.save_runs()
-    }
-
-    /// The writes that are known to leave the rows of `target` alone, if its undo is unfinished.
-    pub fn unrelated_to(&self, target: HlcTimestamp) -> Spans {
-        self.runs.lock().unrelated.get(&target).cloned().unwrap_or_default()
-    }
-
-    /// Adds to those. This blocks.
-    pub fn note_unrelated(&self, target: HlcTimestamp, writes: &Spans) -> io::Result<()> {
-        self.runs.lock().unrelated.entry(target).or_default().extend(writes.iter());
-        self.save_runs()
-    }
-
-    /// Call it before `fleet_state` applies `txn`. If that closes origins, the fleet forgets that they
-    /// wrote nothing towards their ends, so the unfinished undos note it. It never waits for the disk.
-    pub fn note_closing(&self, txn: &Txn, fleet_state: &FleetState) {
-        let Some(Control::Decree { decree: Decree::Seal(seal), .. }) = txn.control() else {
-            return;
-        };
-        let mut has_noted = false;
-        for &HlcTimestamp { origin, .. } in &seal.ends {
-            let Some(run) = fleet_state.origins().get(&origin) else { continue };
-            for unrelated in self.runs.lock().unrelated.values_mut() {
-                unrelated.add(Span { origin, after: run.wrote.time, until: run.time });
-                has_noted = true;
-            }
-        }
-        if has_noted {
-            self.queue.lock().has_unsaved_runs = true;
-            self.wake.notify_one();
-        }
-    }
-
-    /// Whether the disk has room for the entry of an undo whose effects take this many bytes.
-    pub fn can_keep_undo(&self, bytes: usize) -> bool {
-        self.files.lock().can_keep_undo(bytes as u64)
+    /// Makes all entries so far survive a power cut. This blocks.
+    pub fn sync(&self) -> io::Result<()> {
+        self.save()?;
+        self.files.lock().sync()
     }
 
     fn enqueue(&self, mut entries: Vec<Entry>) {
@@ -306,7 +248,6 @@ impl History {
     }
 
     fn save_runs(&self) -> io::Result<()> {
-        let _turn = self.saving_runs.lock();
         let body = self.runs.lock().encode().map_err(io::Error::other)?;
         files::create_folder(&self.dir)?;
         let file = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
@@ -316,9 +257,8 @@ impl History {
     /// Removes what is past the bounds, or what the disk has no room for, and syncs the rest.
     pub fn tend(&self) -> io::Result<()> {
         let mut files = self.files.lock();
-        let released = files.release(|it| !self.runs.lock().unfinished_undos.contains_key(&it));
         let is_stopping = self.queue.lock().is_stopping;
-        let trimmed = files.trim().and(files.save_ages(is_stopping)).and(released);
+        let trimmed = files.trim().and(files.save_ages(is_stopping));
         let unsynced = files.take_unsynced();
         drop(files);
         unsynced.iter().try_for_each(std::fs::File::sync_data).and(trimmed)

@@ -22,10 +22,9 @@ pub mod undo;
 use meshrow_model::{ApiError, Code};
 
 pub use bounds::Bounds;
-pub use entry::{Entry, Held, Source};
+pub use entry::{Entry, Held, Role, Source};
 pub use keeper::History;
 pub use list::{Ages, Filter, Listed};
-pub use runs::Unfinished;
 pub use spans::{Span, Spans};
 
 /// The error for history whose bytes cannot be read or decoded.

@@ -1,6 +1,5 @@
 //! Finds transactions in one node's history.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use meshrow_core::fleet_state::FleetState;
@@ -12,8 +11,7 @@ use meshrow_store::{Caller, Schema, key_bytes_under};
 use serde::{Deserialize, Serialize};
 
 use crate::tally::Tally;
-use crate::undo::{follow_up_to, is_follow_up};
-use crate::{Entry, Held, History, Spans, unreadable};
+use crate::{Entry, Held, History, Role, Spans, unreadable};
 
 /// Which transactions to list.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,7 +26,7 @@ pub struct Filter {
     pub until: Micros,
     /// They change at least this many rows, of that table if one is given.
     pub min_rows: u64,
-    /// From format 5 on, this lists follow-ups too, each with the target that it gives.
+    /// This includes the transactions by which 0.5.0 finished its undos.
     pub only_undos: bool,
     /// Only this many of the newest.
     pub limit: usize,
@@ -142,9 +140,9 @@ impl Rows<'_> {
 }
 
 impl Entry {
-    /// The transaction that it undoes. A follow-up undoes none.
+    /// The transaction that it undoes. One by which 0.5.0 finished an undo names no origin.
     fn undoes(&self) -> Option<HlcTimestamp> {
-        self.source.undoes.filter(|it| !is_follow_up(*it))
+        self.source.undoes.filter(|it| it.origin != OriginId(0))
     }
 
     /// What a caller may know of it. `watch` is shown each of its effects.
@@ -165,7 +163,7 @@ impl Entry {
             node: String::new(),
             client: self.source.client.clone(),
             tables: tally.named(catalog, caller),
-            undoable: self.before.is_some(),
+            undoable: self.before.is_some() || matches!(self.source.role, Role::Undo(_)),
             undoes: self.undoes().map(|it| it.to_string()),
         })
     }
@@ -191,9 +189,7 @@ impl History {
         let mut listed = Listed { transactions: Vec::new(), covered, origins, last_writes };
         for entry in self.newest_first(filter.after, now) {
             listed.covered.add(entry.span());
-            // Version 0.4.0 would take a follow-up for an undo.
-            let has_follow_ups = filter.only_undos && fleet_state.has_format_5();
-            let undoes = if has_follow_ups { entry.source.undoes } else { entry.undoes() };
+            let undoes = if filter.only_undos { entry.source.undoes } else { entry.undoes() };
             let is_candidate = filter.has_time(entry.stamp.time, leads.time_of(entry.stamp.time))
                 && entry.rows.len() as u64 >= filter.min_rows
                 && filter.client.as_ref().is_none_or(|it| *it == entry.source.client)
@@ -211,7 +207,9 @@ impl History {
             if rows.is_none() {
                 matches = found.tables.iter().map(TableChanges::rows).sum();
             }
-            listed.transactions.extend((matches >= filter.min_rows.max(1)).then_some(found));
+            // An undo may change no row.
+            let least = filter.min_rows.max((rows.is_some() || !entry.rows.is_empty()).into());
+            listed.transactions.extend((matches >= least).then_some(found));
             if listed.transactions.len() > filter.limit {
                 break;
             }
@@ -239,19 +237,6 @@ impl History {
     /// go. The newest comes first. This blocks.
     pub fn held_since(&self, after: Micros) -> impl Iterator<Item = (HlcTimestamp, Arc<Held>)> {
         self.newest_first(after, 0).map(|it| (it.stamp, it.source.held))
-    }
-
-    /// An undo and its follow-ups that `has_committed`, oldest first. This blocks.
-    pub fn with_follow_ups(
-        &self,
-        undo: HlcTimestamp,
-        has_committed: impl Fn(HlcTimestamp) -> bool,
-        now: Micros,
-    ) -> Vec<HlcTimestamp> {
-        let later =
-            self.newest_first(undo.time, now).filter_map(|it| Some((it.source.undoes?, it.stamp)));
-        let next = HashMap::<_, _>::from_iter(later.filter(|it| has_committed(it.1)));
-        std::iter::successors(Some(undo), |last| next.get(&follow_up_to(*last)).copied()).collect()
     }
 
     /// All entries later than `after`, and some others.

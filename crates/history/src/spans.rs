@@ -14,6 +14,13 @@ pub struct Span {
     pub until: Micros,
 }
 
+impl Span {
+    /// Of one write alone.
+    pub fn of(HlcTimestamp { origin, time }: HlcTimestamp) -> Self {
+        Self { origin, after: time - 1, until: time }
+    }
+}
+
 /// Each origin's spans are in order, and none touches the next.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spans(BTreeMap<OriginId, Vec<(Micros, Micros)>>);
@@ -38,6 +45,10 @@ impl Spans {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn has_any_of(&self, origins: &[OriginId]) -> bool {
+        origins.iter().any(|it| self.0.contains_key(it))
     }
 
     pub fn contains(&self, HlcTimestamp { origin, time }: HlcTimestamp) -> bool {

@@ -16,12 +16,9 @@ pub struct Args {
     /// Write the inverse. Without this, only show what it would be
     #[arg(long, short)]
     yes: bool,
-    /// Go by values alone where history is missing, and leave out tables and columns that have been dropped
+    /// Pass absent members and gaps in history, and leave out tables and columns that have been dropped
     #[arg(long)]
     force: bool,
-    /// Do not keep what this other transaction wrote, as when the same mistake was made twice (repeatable)
-    #[arg(long, value_name = "TOKEN")]
-    ignore: Vec<String>,
     /// Pass over this many in the list of rows that are left alone
     #[arg(long, value_name = "N", default_value_t = 0)]
     skip: u64,
@@ -34,8 +31,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.target.run(async |client| {
-        let options =
-            &UndoOptions { force: args.force, ignore: args.ignore.clone(), skip: args.skip };
+        let options = &UndoOptions { force: args.force, skip: args.skip };
         let undo = match args.yes {
             true => client.undo(&args.token, options).await?,
             false => client.plan_undo(&args.token, options).await?,
@@ -65,19 +61,20 @@ fn report(undo: &Undo, args: &Args) -> anyhow::Result<()> {
     undo.notes.iter().for_each(|note| remark(format!("note: {note}")));
     warn_of(
         &undo.unasked,
-        "so the undo can overwrite its edits until you repeat it once that node is back",
+        "so the undo may overwrite its edits until you run it again once that node is back",
     );
     let token = undo.token.as_ref().and_then(|it| it.split('.').next());
-    Ok(say(match (&undo.already_undone, token, changes(&undo.tables)) {
-        (Some(earlier), Some(token), _) => {
-            format!("finished by {token}, which put back edits that {earlier} had overwritten")
+    let changes =
+        if undo.tables.is_empty() { "no row changes".into() } else { changes(&undo.tables) };
+    Ok(say(match (&undo.already_undone, token) {
+        (Some(earlier), Some(token)) => {
+            format!("{earlier} was forced; it has now run again as {token}: {changes}")
         }
-        (Some(earlier), ..) => format!("nothing to do: {earlier} has undone it already"),
-        _ if undo.tables.is_empty() => "nothing to do".to_owned(),
-        (_, Some(token), changes) => {
-            format!("undone by {token}: {changes}")
+        (Some(earlier), None) if undo.tables.is_empty() && undo.left_rows == 0 => {
+            format!("nothing to do: {earlier} has undone it already")
         }
-        (_, None, changes) => format!("with --yes, the undo would be: {changes}"),
+        (None, Some(token)) => format!("undone by {token}: {changes}"),
+        (_, None) => format!("with --yes, the undo would be: {changes}"),
     })?)
 }
 

@@ -85,5 +85,5 @@ pub use sql::schema::{SCHEMA_CHANGED, Schema, Statements};
 pub use sql::script::{Borrower, Input, Line, Record, Script, Seen, Step};
 pub use sql::turn::Rivals;
 pub use versions::pruned_in;
-pub use workspace::passing::{Forker, Passing, SlowWrite};
+pub use workspace::passing::{Amended, Forker, Passing, SlowWrite};
 pub use workspace::{Memo, Rehearsal, Rehearsals, View, Workspace, fork};

@@ -6,14 +6,15 @@
 //! Beside the first, a *second* may run, and then pass it like any other. So one that is only a little too slow for
 //! the writer does not wait for one that takes seconds.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::mapped;
 use meshrow_core::threshold::{Path, Threshold};
+use meshrow_history::undo::Commit;
 use meshrow_model::{ApiError, Code};
 use meshrow_store::budget::{STACK_BYTES, cpu_time};
 use meshrow_store::{Error, Limits, Local, Passing, Request, SlowWrite, timed_out};
@@ -62,6 +63,10 @@ pub struct Aside {
     second: Option<(Arc<Request>, Duration)>,
 }
 
+/// The place of the slow write, lent to an undo. Dropping it gives that up.
+pub struct Loan(Arc<State>);
+
+#[derive(Default)]
 struct State {
     cancel: Arc<AtomicBool>,
     passing: Arc<Passing>,
@@ -70,6 +75,22 @@ struct State {
     is_forked: Arc<AtomicBool>,
     /// With the CPU time that it took.
     outcome: Mutex<Option<(Outcome, Duration)>>,
+    /// Present if that is an undo's.
+    undo: OnceLock<Commit>,
+}
+
+impl Loan {
+    /// Has the writer take it next.
+    pub fn finish(self, outcome: (Local, Option<Undated>), undo: Commit) {
+        self.0.undo.get_or_init(|| undo);
+        *self.0.outcome.lock() = Some((Ok(outcome), Duration::ZERO));
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.0.cancel.store(true, Relaxed);
+    }
 }
 
 impl Aside {
@@ -88,13 +109,8 @@ impl Aside {
         let cancel = request.cancel().filter(|_| !is_second).cloned().unwrap_or_default();
         let shared = link.shared.clone();
         let own = Own::new(link, replica.log.reader().clone(), cancel.clone());
-        let state = Arc::new(State {
-            cancel,
-            is_forked: own.has_begun.clone(),
-            passing: Arc::default(),
-            deadline: Mutex::default(),
-            outcome: Mutex::default(),
-        });
+        let state =
+            Arc::new(State { cancel, is_forked: own.has_begun.clone(), ..State::default() });
         let aside = Self { state, causes, second };
         replica.db.heed(aside.state.passing.clone());
         let state = aside.state.clone();
@@ -126,6 +142,17 @@ impl Aside {
             *aside.state.outcome.lock() = Some((Err(error), Duration::ZERO));
         }
         aside
+    }
+
+    /// No other may be running. Every write passes it, since an undo follows the log by itself.
+    pub fn lend(link: Link, replica: &Replica) -> (Self, (Loan, Own)) {
+        let state = Arc::<State>::default();
+        let own = Own::new(link, replica.log.reader().clone(), state.cancel.clone());
+        (Self { state: state.clone(), causes: Vec::new(), second: None }, (Loan(state), own))
+    }
+
+    pub fn undo(&self) -> Option<&Commit> {
+        self.state.undo.get()
     }
 
     pub fn is_over(&self) -> bool {
@@ -180,7 +207,7 @@ impl State {
             renew();
             view::open(shared).map_err(Error::Client)
         };
-        let (limits, path) = (Limits { run_time, ..shared.limits_for(request) }, &shared.db_path);
+        let (limits, path) = (Limits { run_time, ..shared.options.limits }, &shared.db_path);
         let Self { cancel, passing, .. } = self;
         let write = SlowWrite { request, limits, cancel, passing, path, open: &open };
         let Some(mut own) = own else {

@@ -73,6 +73,10 @@ impl Fences {
         self.up.iter().filter(move |state| !state.is_passed_by(schema_number))
     }
 
+    pub(crate) fn hold_writes(&self, schema_number: u64) -> bool {
+        self.open(schema_number).next().is_some()
+    }
+
     /// Since when writes have waited for the voters with no sign that all is well.
     pub(crate) fn stalled_since(&self, schema_number: u64) -> Option<Duration> {
         self.open(schema_number).filter_map(|state| Some((*state.wait.lock())?.since)).min()
@@ -228,11 +232,11 @@ pub fn admit(shared: &Shared, schema_number: u64, write: Write) -> Option<Write>
         {
             *limit
         }
-        Work::Replay(_) => Duration::MAX,
+        Work::Replay(_) | Work::Undo(_) => Duration::MAX,
         _ => return Some(write),
     };
     let Queue { fences, schedule, .. } = &mut *shared.queue.lock();
-    if fences.open(schema_number).next().is_none() {
+    if !fences.hold_writes(schema_number) {
         return Some(write);
     }
     if let Some(since) = fences.stalled_since(schema_number) {

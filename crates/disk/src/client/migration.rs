@@ -55,14 +55,8 @@ pub fn draft(
     }
     let before = local.before.take();
     let rows = shared.on_writer(move |writer| stamp(writer, local))??;
-    let entry = Entry {
-        stamp: rows.stamp,
-        previous: 0,
-        source,
-        rows: rows.effects.clone(),
-        before,
-        built_on: None,
-    };
+    let entry =
+        Entry { stamp: rows.stamp, previous: 0, source, rows: rows.effects.clone(), before };
     shared.history.note_drafted(entry);
     Ok(Draft { results, rows: Some(rows).filter(|rows| !rows.effects.is_empty()), fence })
 }

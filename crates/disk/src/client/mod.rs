@@ -6,5 +6,6 @@ pub(crate) mod fence;
 pub(crate) mod migration;
 pub(crate) mod replies;
 pub(crate) mod shown;
+pub(crate) mod undo;
 pub(crate) mod view;
 pub(crate) mod written;

@@ -85,7 +85,7 @@ impl Own {
     /// The fork that holds the finished transaction, if there is one.
     pub fn finish(mut self, local: &mut Local) -> Option<Undated> {
         self.fork.take_if(|(_, began)| *began != Unlogged::so_far(&self.link.shared));
-        if self.fork.is_none() && self.originals.is_some() {
+        if self.has_lost_fork() {
             // It has lost its fork, perhaps to a schema change. Peers need no second preview.
             self.begin(local, true);
         }
@@ -99,6 +99,10 @@ impl Own {
         };
         let news = Commit { effects: vec![local.rows.clone()], ..Commit::default() };
         Some(Undated(Prepared { ready, news, row_count: local.row_count, recipe, began }))
+    }
+
+    pub fn has_lost_fork(&self) -> bool {
+        self.fork.is_none() && self.originals.is_some()
     }
 
     /// Takes the fork a step further. After a failure there is none.

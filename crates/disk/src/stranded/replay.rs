@@ -14,8 +14,7 @@ use meshrow_core::control::Span;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{self, EffectReader, EffectWriter};
-use meshrow_core::txn::MAX_ROWS_BYTES;
-use meshrow_history::undo::max_undo_bytes;
+use meshrow_history::undo::MAX_UNDO_BYTES;
 use meshrow_model::{ApiError, Code, SkippedTransaction, StrandedOutcome};
 use meshrow_schema::{Catalog, Fit};
 use meshrow_store::{Database, Local, Spool};
@@ -345,7 +344,7 @@ impl Stranded<'_> {
         bases: &Bases,
     ) -> Result<Replay, ApiError> {
         let replay = self.spool(unit, fitter, bases)?;
-        if replay.rows.len() > MAX_ROWS_BYTES.max(max_undo_bytes(fitter.fleet_state)) {
+        if replay.rows.len() > MAX_UNDO_BYTES {
             let error = "the stranded transactions are whole only together, and are too large for \
                          one transaction: read them from stranded.db";
             return Err(ApiError::new(Code::TooLarge, error));

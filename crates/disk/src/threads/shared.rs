@@ -11,8 +11,7 @@ use meshrow_core::fleet_state::{Awaited, FleetState};
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::timeline::Timeline;
 use meshrow_core::txn::Txn;
-use meshrow_history::undo::max_undo_bytes;
-use meshrow_history::{Held, History, Source};
+use meshrow_history::{Held, History, Role, Source};
 use meshrow_model::ApiError;
 use meshrow_store::Request;
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -144,16 +143,9 @@ impl Shared {
     /// What history keeps of a request. Call it before the request runs.
     pub fn source_of(&self, request: &Request) -> Source {
         let held = self.history.held(|| Held::of(&self.committed.lock().fleet_state));
-        let undoes = if let Request::Script(script) = request { script.undoes } else { None };
-        Source { client: request.caller().name().into(), held, undoes }
-    }
-
-    pub fn limits_for(&self, request: &Request) -> meshrow_store::Limits {
-        let mut limits = self.options.limits;
-        if matches!(request, Request::Script(script) if script.undoes.is_some()) {
-            limits.bytes = max_undo_bytes(&self.committed.lock().fleet_state);
-        }
-        limits
+        let has_format_6 = self.committed.lock().fleet_state.has_format_6();
+        let role = if has_format_6 { Role::Write } else { Role::Early };
+        Source { client: request.caller().name().into(), held, role, undoes: None }
     }
 
     /// As [`Directory::scratch`](crate::Directory::scratch).

@@ -12,7 +12,8 @@ use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::timeline::Doubt;
 use meshrow_core::txn::Txn;
 use meshrow_core::writer::{Committed, Failed, Schedule, Storage, run_batch};
-use meshrow_history::Entry;
+use meshrow_history::undo::Commit;
+use meshrow_history::{Entry, Role};
 use meshrow_model::{ApiError, Code};
 use meshrow_store::budget::cpu_time;
 use meshrow_store::{Database, Limits, Local, Request};
@@ -20,6 +21,7 @@ use meshrow_store::{Database, Limits, Local, Request};
 use crate::client::aside::{self, Aside};
 use crate::client::fence;
 use crate::client::replies::{self, memory};
+use crate::client::undo::OVERTAKEN;
 use crate::large::Link;
 use crate::large::own::Undated;
 use crate::large::peer::{self, Prepared};
@@ -345,11 +347,19 @@ impl<'a> Batch<'a> {
             Ok(stamp) => stamp,
             Err(error) => return Ok(Done::Refused(ApiError::new(Code::NotReady, error))),
         };
+        let undo = if let Work::Aside(aside) = &work { aside.undo().cloned() } else { None };
+        if let Some(Commit { stamp, basis, .. }) = &undo {
+            self.shared.queue.lock().schedule.end_reservation();
+            if !basis.allows(fleet_state, self.origin, *stamp) {
+                return Ok(Done::Refused(ApiError::new(Code::Conflict, OVERTAKEN)));
+            }
+        }
+        let stamp = undo.as_ref().map_or(stamp, |it| it.stamp);
         db.set_causal_deletes(fleet_state.has_causal_deletes());
         let mut replayed = Vec::new();
         let local = match work {
             Work::Client(request, timeout) => {
-                let limits = self.shared.limits_for(&request);
+                let limits = self.shared.options.limits;
                 let (run_time, began) = (limits.run_time.min(timeout), Instant::now());
                 let limits = Limits { run_time, turn: Some(aside::TURN.get()), ..limits };
                 match run_own(self.room, db, |db| db.run_request(&request, stamp, &limits)) {
@@ -378,6 +388,12 @@ impl<'a> Batch<'a> {
                 }
                 local
             }
+            Work::Undo(lend) => {
+                let (aside, loan) = Aside::lend(self.link(), self.replica);
+                // If the undo has gone, its place is free again at the next look.
+                let _ = lend.send(loan);
+                return Ok(Done::Later(Work::Aside(aside)));
+            }
             Work::Replay(mut replay) => {
                 replayed = fleet_state.unreplayed(std::mem::take(&mut replay.spans));
                 replay.run(db, stamp, fleet_state)?
@@ -391,7 +407,7 @@ impl<'a> Batch<'a> {
             other => other?,
         };
         let Replica { db, fleet_state, .. } = &*self.replica;
-        let changed = !local.rows.is_empty();
+        let changed = !local.rows.is_empty() || undo.is_some();
         let found = match changed {
             true if terms.is_blind => None,
             true => {
@@ -411,21 +427,20 @@ impl<'a> Batch<'a> {
         }
         if changed {
             let previous = fleet_state.origins().get(&self.origin).map_or(0, |it| it.wrote.time);
-            let (source, rows, before) = (terms.source.clone(), local.rows.clone(), local.before);
-            let built_on = fleet_state
-                .has_format_5()
-                .then(|| source.held.beyond(self.origin, &local.deps, db.pruned()));
-            self.entries.push(Entry { stamp, previous, source, rows, before, built_on });
-            if terms.source.undoes.is_some() {
-                self.shared.history.add_ahead(std::mem::take(&mut self.entries));
-            }
+            let (mut source, rows) = (terms.source.clone(), local.rows.clone());
+            source.role = undo.as_ref().map_or(source.role, |it| Role::Undo(it.head));
+            self.entries.push(Entry { stamp, previous, source, rows, before: local.before });
         }
         local.deps.extend(self.author.seal_for(fleet_state, db.pruned()));
         local.deps.extend(causes.into_iter().flatten());
         // Only a fleet state that has the decree of format 6 saves what is replayed.
         local.deps.extend(replayed.first().map(|_| fleet_state.decree_stamp()));
+        local.deps.extend(undo.iter().flat_map(|it| &it.basis.writes));
         let mut txn =
             self.author.rows(fleet_state, stamp, &local.deps, local.rows).with_replayed(&replayed);
+        if let Some(undo) = undo {
+            txn = txn.with_undo(undo.head);
+        }
         if let Some(key) = key {
             txn = txn.with_tag(key.tag());
         }
@@ -471,10 +486,7 @@ impl<'a> Batch<'a> {
         run_time: Duration,
         causes: Vec<HlcTimestamp>,
     ) -> Done {
-        // An undo goes row by row, and its client cannot split it up.
-        let is_undo = matches!(&*request, Request::Script(script) if script.undoes.is_some());
-        let run_time =
-            run_time.min(self.shared.options.limits.run_time * if is_undo { 10 } else { 1 });
+        let run_time = run_time.min(self.shared.options.limits.run_time);
         let queue = self.shared.queue.lock();
         if queue.second.is_some() {
             return Done::Later(Work::Slow(request, run_time));
@@ -493,7 +505,6 @@ impl<'a> Batch<'a> {
             self.shared.history.add(std::mem::take(&mut self.entries), &txns, self.origin);
             self.shared.advance(|fleet_state| {
                 for txn in &txns {
-                    self.shared.history.note_closing(txn, fleet_state);
                     fleet_state.apply(txn);
                 }
                 let mark =

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 use meshrow_core::ids::OriginId;
@@ -13,9 +13,10 @@ use meshrow_schema::lexer::without_literals;
 use meshrow_store::{Request, Statements};
 use tokio::sync::oneshot;
 
-use crate::client::aside::Aside;
+use crate::client::aside::{Aside, Loan};
 use crate::client::fence::Fences;
 use crate::client::replies::Key;
+use crate::large::own::Own;
 use crate::stranded::Replay;
 use crate::writer::Writer;
 use crate::writer::gathering::Gathering;
@@ -45,6 +46,8 @@ pub enum Work {
     Long(Arc<Request>, Duration),
     Aside(Aside),
     Replay(Replay),
+    /// An undo, which is sent the place of the slow write once that is free.
+    Undo(mpsc::Sender<(Loan, Own)>),
 }
 
 impl Work {
@@ -54,7 +57,7 @@ impl Work {
             Self::Client(request, limit)
             | Self::Slow(request, limit)
             | Self::Long(request, limit) => Some((request, *limit)),
-            Self::Aside(_) | Self::Replay(_) => None,
+            Self::Aside(_) | Self::Replay(_) | Self::Undo(_) => None,
         }
     }
 
@@ -73,7 +76,7 @@ impl Work {
         match self {
             Self::Client(request, _) | Self::Slow(request, _) => request.sql().next().is_some(),
             Self::Aside(aside) => aside.is_second(),
-            Self::Long(..) | Self::Replay(_) => false,
+            Self::Long(..) | Self::Replay(_) | Self::Undo(_) => false,
         }
     }
 }
@@ -187,7 +190,8 @@ impl Queue {
         let is_over = |write: &mut Write| {
             write.reply.is_closed() || matches!(&write.work, Work::Aside(it) if it.is_over())
         };
-        if let Some(write) = self.second.take_if(is_over).or_else(|| self.aside.take_if(is_over)) {
+        let second = self.second.take_if(|it| !self.schedule.is_reserving() && is_over(it));
+        if let Some(write) = second.or_else(|| self.aside.take_if(is_over)) {
             // The first does not pass the second, so that starts again.
             if let Some(second) = self.second.take()
                 && let Work::Aside(aside) = &second.work

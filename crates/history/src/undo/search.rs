@@ -1,4 +1,4 @@
-//! Finds a transaction's rivals, in this node's log and in any member's history.
+//! Finds the writes to some rows, in this node's log and in any member's history.
 
 use std::collections::HashMap;
 
@@ -8,11 +8,13 @@ use meshrow_core::rows::{EffectReader, put_alone};
 use meshrow_core::txn::Txn;
 use meshrow_model::ApiError;
 use meshrow_schema::Catalog;
+use meshrow_store::OldRows;
 use serde::{Deserialize, Serialize};
 
-use super::{RowId, Undoing, for_each_row, row_id};
+use super::rewound::row_of;
+use super::{RowId, row_id};
 use crate::keeper::migration_rows;
-use crate::{History, Span, Spans, unreadable};
+use crate::{Held, History, Role, Span, Spans, unreadable};
 
 /// About the most that one answer holds.
 const PAGE_BYTES: usize = 2 << 20;
@@ -23,6 +25,14 @@ const MAX_SIEVE_BYTES: usize = 1 << 20;
 pub struct Sieve(Bytes);
 
 impl Sieve {
+    pub(super) fn of<'a>(rows: impl ExactSizeIterator<Item = &'a RowId>) -> Self {
+        let mut sieve = vec![0; (2 * rows.len()).clamp(1024, MAX_SIEVE_BYTES)];
+        for row in rows {
+            Self::bits(*row, sieve.len()).for_each(|(at, bit)| sieve[at] |= bit);
+        }
+        Self(sieve.into())
+    }
+
     fn bits([first, step]: RowId, bytes: usize) -> impl Iterator<Item = (usize, u8)> {
         let places = (0..4).map(move |at| first.wrapping_add(step.wrapping_mul(at)));
         places.map(move |bit| ((bit >> 3) as usize % bytes, 1 << (bit & 7)))
@@ -33,7 +43,30 @@ impl Sieve {
     }
 }
 
-/// Asks a member for its own writes to some rows.
+/// Some effects of a transaction.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Seen {
+    pub stamp: HlcTimestamp,
+    pub role: Role,
+    pub effects: Bytes,
+}
+
+impl Seen {
+    /// A transaction's own, and those of its decree.
+    pub fn of(txn: &Txn) -> impl Iterator<Item = Self> {
+        let role = txn.undo().map_or(Role::Write, Role::Undo);
+        let of_decree = migration_rows(txn).map(|it| Self {
+            stamp: it.stamp,
+            role: Role::Write,
+            effects: it.effects.clone(),
+        });
+        [Self { stamp: txn.stamp(), role, effects: txn.rows().clone() }]
+            .into_iter()
+            .chain(of_decree)
+    }
+}
+
+/// Asks a member for its undos, and its other writes to some rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Search {
     pub writes: Spans,
@@ -47,14 +80,46 @@ pub struct Place(u64, Option<(HlcTimestamp, usize)>);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Found {
-    pub effects: Vec<(HlcTimestamp, Bytes)>,
+    pub seen: Vec<Seen>,
     /// What has been looked through whole.
     pub covered: Spans,
     /// Where to go on, if there is more.
     pub next: Option<Place>,
 }
 
+/// Asks a member for the values that one of its transactions replaced in some rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recall {
+    pub stamp: HlcTimestamp,
+    pub rows: Sieve,
+    pub from: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Recalled {
+    pub held: Held,
+    pub old: Bytes,
+    /// Where to go on, if there is more.
+    pub next: Option<usize>,
+}
+
 impl History {
+    /// This blocks.
+    pub fn recall(&self, recall: &Recall, catalog: &Catalog, now: Micros) -> Option<Recalled> {
+        let entry = self.find(recall.stamp, now)?;
+        let (rest, mut old) = (entry.before.as_ref()?.get(recall.from..)?, Vec::new());
+        let (mut rows, mut next) = (OldRows::new(rest).peekable(), None);
+        while let Some(row) = rows.next().filter(|_| next.is_none()) {
+            let row = row.ok()?;
+            let end = rows.peek().map(|it| it.as_ref().map(|it| it.offset)).transpose().ok()?;
+            if row_of(catalog, &row).is_some_and(|id| recall.rows.may_have(id)) {
+                old.extend_from_slice(&rest[row.offset..end.unwrap_or(rest.len())]);
+            }
+            next = end.filter(|_| old.len() >= PAGE_BYTES).map(|end| recall.from + end);
+        }
+        Some(Recalled { held: (*entry.source.held).clone(), old: old.into(), next })
+    }
+
     /// This blocks.
     pub fn search(
         &self,
@@ -70,7 +135,9 @@ impl History {
             let entries = self.read(segment, now).into_iter();
             for entry in entries.skip_while(|it| within.is_some_and(|(stamp, _)| it.stamp != stamp))
             {
-                let rows = if search.writes.contains(entry.stamp) { &entry.rows[..] } else { &[] };
+                let (is_wanted, role) = (search.writes.contains(entry.stamp), entry.source.role);
+                let is_undo = matches!(role, Role::Undo(_));
+                let rows = if is_wanted && !is_undo { &entry.rows[..] } else { &[] };
                 let done = within.filter(|it| it.0 == entry.stamp).map_or(0, |it| it.1);
                 let (mut effects, mut out, mut count) = (EffectReader::new(rows), Vec::new(), 0);
                 while let Some(effect) = effects.read().map_err(unreadable)? {
@@ -84,9 +151,9 @@ impl History {
                         put_alone(&mut out, effect);
                     }
                 }
-                if !out.is_empty() {
-                    bytes += out.len() + size_of::<HlcTimestamp>();
-                    found.effects.push((entry.stamp, out.into()));
+                if !out.is_empty() || is_wanted && is_undo {
+                    bytes += out.len() + size_of::<Seen>();
+                    found.seen.push(Seen { stamp: entry.stamp, role, effects: out.into() });
                 }
                 if found.next.is_some() {
                     return Ok(found);
@@ -98,49 +165,11 @@ impl History {
     }
 }
 
-impl Undoing {
-    pub fn search_for(&self, writes: Spans) -> Search {
-        let mut sieve = vec![0; (2 * self.rows.len()).clamp(1024, MAX_SIEVE_BYTES)];
-        for row in self.rows.keys() {
-            Sieve::bits(*row, sieve.len()).for_each(|(at, bit)| sieve[at] |= bit);
-        }
-        Search { writes, rows: Sieve(sieve.into()), from: Place::default() }
-    }
-
-    /// Is shown those of the `wanted` writes that the log has, and gives the rest. This blocks.
-    pub fn read_log(
-        &mut self,
-        log: &meshrow_log::Reader,
-        wanted: Spans,
-    ) -> Result<Spans, ApiError> {
-        let wanted = wanted.without(&Spans::from_iter([self.entry.span()]));
-        look_through(log, wanted, |stamp, effects| self.show(stamp, effects))
-    }
-
-    /// Those of the `writes` that the log shows to leave all its rows alone. To keep that short, it
-    /// leaves out all between an origin's first write to them and its last. This blocks.
-    pub fn unrelated(&self, log: &meshrow_log::Reader, writes: &Spans) -> Result<Spans, ApiError> {
-        let mut related = HashMap::new();
-        let unread =
-            look_through(log, writes.clone(), |HlcTimestamp { origin, time }, effects| {
-                for_each_row(self.schema.catalog(), effects, |row, _, _| {
-                    if self.rows.contains_key(&row) {
-                        let span =
-                            related.entry(origin).or_insert(Span { origin, after: time, until: 0 });
-                        (span.after, span.until) = (span.after.min(time - 1), span.until.max(time));
-                    }
-                    Ok(())
-                })
-            })?;
-        Ok(writes.without(&unread).without(&related.into_values().collect()))
-    }
-}
-
-/// Shows those of the `wanted` writes that the log has, and gives the rest.
-fn look_through(
+/// Shows those of the `wanted` writes that the log has, and gives the rest. This blocks.
+pub fn look_through(
     log: &meshrow_log::Reader,
     mut wanted: Spans,
-    mut show: impl FnMut(HlcTimestamp, &[u8]) -> Result<(), ApiError>,
+    show: &mut dyn FnMut(&Seen) -> Result<(), ApiError>,
 ) -> Result<Spans, ApiError> {
     let mut bytes = 0;
     while !wanted.is_empty() && bytes <= log.end() - log.start() {
@@ -152,13 +181,10 @@ fn look_through(
             let (HlcTimestamp { origin, time }, version) = (txn.stamp(), txn.id().version);
             let (held, held_at) = last.insert(origin, (version, time)).unwrap_or_default();
             let after = if held + 1 == version { held_at } else { time - 1 };
-            let of_decree = migration_rows(&txn).map(|it| (0, it.stamp, &it.effects));
-            for (after, stamp, effects) in
-                [(after, txn.stamp(), txn.rows())].into_iter().chain(of_decree)
-            {
-                covered.add(Span { origin: stamp.origin, after, until: stamp.time });
-                if wanted.contains(stamp) {
-                    show(stamp, effects)?;
+            for (seen, after) in Seen::of(&txn).zip([after, 0]) {
+                covered.add(Span { origin: seen.stamp.origin, after, until: seen.stamp.time });
+                if wanted.contains(seen.stamp) {
+                    show(&seen)?;
                 }
             }
         }

@@ -350,8 +350,8 @@ fn a_strict_undo_has_its_copies_however_often_it_is_asked_for() {
     let mended = node.write_with("timeout=90", "UPDATE items SET value = 1").token();
     fleet.kill("n2").unwrap();
     node.write_with("strict=false", "UPDATE items SET value = 0").ok();
-    for token in [&mistake, &mistake, &format!("{mended}?force=true")] {
-        undo(token).refused(504, "unconfirmed", "committed here");
+    for token in [&mistake, &mistake, &mended] {
+        undo(&format!("{token}?force=true")).refused(504, "unconfirmed", "committed here");
     }
     fleet.start("n2").unwrap();
     eventually("the undo is confirmed", || undo(&mistake).status == 200);
@@ -365,7 +365,7 @@ fn a_strict_node_waits_for_copies_of_an_undo_that_another_node_makes() {
     nodes[0].http.write("INSERT INTO items VALUES (1, 0)").ok();
     let mistake = nodes[0].http.write_with("strict=true&timeout=90", DELETE).token();
     drop(nodes.pop());
-    let reply = nodes[1].http.post(&format!("/v1/undo/{mistake}"), "");
+    let reply = nodes[1].http.post(&format!("/v1/undo/{mistake}?force"), "");
     reply.refused(504, "unconfirmed", "committed here");
 }
 

@@ -17,4 +17,5 @@ mod released;
 mod rolling;
 mod stopped;
 mod typed;
+mod undos;
 mod views;

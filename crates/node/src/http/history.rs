@@ -88,11 +88,10 @@ pub(super) async fn undo(
     method: Method,
     uri: Uri,
 ) -> Reply {
-    let params = Params::of(&uri, &["force", "ignore", "skip"])?;
+    let params = Params::of(&uri, &["force", "skip"])?;
     let options = UndoOptions {
         apply: method == Method::POST,
         force: params.flag("force")?.unwrap_or(false),
-        ignore: params.list("ignore").map(parse_stamp).collect::<Result<_, _>>()?,
         skip: params.number("skip")?.unwrap_or(0),
     };
     let stamp = parse_stamp(&token)?;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use meshrow_core::ids::{HlcTimestamp, Micros};
+use meshrow_core::ids::Micros;
 use meshrow_core::rows::{self, Op};
 use meshrow_model::{ApiError, Code, Statement, StatementResult, Value, ValueRef};
 use meshrow_schema::Change;
@@ -138,8 +138,6 @@ pub struct Script {
     pub has_looked: bool,
     /// The schema change that its steps first ran after, whose indexes may not be the final ones.
     pub previewed: Option<Arc<Change>>,
-    /// The transaction whose inverse it is.
-    pub undoes: Option<HlcTimestamp>,
     /// The rows that its runs so far have counted against its caller's rate.
     pub paid: Arc<AtomicU64>,
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use serde_json::{Value, json};
 
-use super::{assert_prints, each, history, repeat, stamp, undo};
+use super::{assert_prints, each, force, history, repeat, stamp, undo};
 use crate::catch_up::{await_seal, counter, leave_only_a_snapshot, write_much};
 use crate::harness::{Http, TestFleet, converges, numbers};
 
@@ -144,7 +144,7 @@ fn undos_keep_every_other_edit_through_partitions_pruning_and_restarts() {
         if is_cut {
             fleet.partition(&names[1]).unwrap();
         }
-        let done = undo(&third, &token).ok();
+        let done = if is_cut { force(&third, &token).ok() } else { repeat(&third, &token, 0) };
         assert!(done["left_rows"].as_u64() > Some(0) && done["notes"] == json!([]), "{done}");
         fleet.heal().unwrap();
         fleet.converge();
@@ -160,7 +160,7 @@ fn undos_keep_every_other_edit_through_partitions_pruning_and_restarts() {
 }
 
 #[test]
-fn a_delete_that_two_nodes_made_at_once_is_undone_by_ignoring_the_other() {
+fn a_delete_that_two_nodes_made_at_once_is_undone_by_undoing_both() {
     let fleet = TestFleet::up(3, 1);
     fleet.n(0).write("INSERT INTO items VALUES (1, 'old')").ok();
     fleet.converge();
@@ -168,13 +168,8 @@ fn a_delete_that_two_nodes_made_at_once_is_undone_by_ignoring_the_other() {
     let [first, second] = [0, 1].map(|at| stamp(fleet.n(at).write("DELETE FROM items")));
     fleet.heal().unwrap();
     fleet.converge();
-    assert_prints(&fleet.n(2), &format!("undo {first} --yes"), 0, &[&second, "nothing to do"]);
-    assert_prints(
-        &fleet.n(2),
-        &format!("undo {first} --ignore {second} --yes"),
-        0,
-        &["1 inserted"],
-    );
+    assert_prints(&fleet.n(2), &format!("undo {first} --yes"), 0, &[&second, "no row changes"]);
+    assert_prints(&fleet.n(2), &format!("undo {second} --yes"), 0, &["1 inserted"]);
     fleet.converge();
     assert_eq!(fleet.n(1).rows("SELECT * FROM items"), json!([[1, "old"]]));
 }
@@ -274,21 +269,23 @@ fn an_undo_leaves_each_row_as_if_the_transaction_had_never_run_whatever_lost_to_
         fleet.heal().unwrap();
         fleet.converge();
         undo(&fleet.n(2), &token).ok();
-        // An inserted row stays if a later update has been made to it.
         let differing = here.rows(
-            "SELECT k, t.a, t.b, twin.a, twin.b FROM t FULL JOIN twin USING (k)
-             WHERE (t.a, t.b) IS NOT (twin.a, twin.b)
-               AND (twin.k ISNULL AND t.a >= 40 AND t.b / 10 = 3) IS NOT TRUE",
+            "SELECT k, t.a, t.b, twin.a, twin.b, t.a >= 40 AND t.b / 10 = 3
+             FROM t FULL JOIN twin USING (k) WHERE (t.a, t.b) IS NOT (twin.a, twin.b)",
         );
-        let describe =
-            |row: &Value| format!("{row} {:?}", cases[row[0].as_u64().unwrap() as usize]);
-        let differing = Vec::from_iter(differing.as_array().unwrap().iter().map(describe));
+        let describe = |row: &Value| {
+            let case @ [both, own, ..] = cases[row[0].as_u64().unwrap() as usize];
+            // A new row stays if a later update has been made to its key.
+            let stays = own.last().or(both.last()) != Some(&INSERT) && row[5] == 1;
+            (!stays).then(|| format!("{row} {case:?}"))
+        };
+        let differing = Vec::from_iter(differing.as_array().unwrap().iter().filter_map(describe));
         assert!(differing.is_empty(), "{differing:#?}");
     }
 }
 
 #[test]
-fn a_repeat_puts_back_what_the_undo_and_its_follow_up_overwrote_even_after_a_kill() {
+fn a_repeat_puts_back_what_two_forced_runs_overwrote_even_after_a_kill() {
     let fleet = TestFleet::up(3, 1);
     let (node, value) = (fleet.n(0), |value: &str| format!("UPDATE items SET value = '{value}'"));
     node.write("INSERT INTO items VALUES (1, 'old')").ok();
@@ -296,40 +293,18 @@ fn a_repeat_puts_back_what_the_undo_and_its_follow_up_overwrote_even_after_a_kil
     fleet.converge();
     fleet.partition("n1").unwrap();
     let first = fleet.n(1).write(&value("first")).token();
-    fleet.n(2).rows_after(&undo(&node, &token).token(), "SELECT 1");
+    fleet.n(2).rows_after(&force(&node, &token).token(), "SELECT 1");
     fleet.heal().and_then(|_| fleet.partition("n2")).unwrap();
     fleet.n(2).write(&value("second")).ok();
     node.rows_after(&first, "SELECT 1");
-    undo(&node, &token).ok();
+    repeat(&node, &token, 1);
     assert_eq!(node.rows("SELECT value FROM items"), json!([["first"]]));
     fleet.kill("n0").and_then(|_| fleet.start("n0")).and_then(|_| fleet.heal()).unwrap();
     fleet.converge();
     repeat(&node, &token, 0);
     assert_eq!(node.rows("SELECT value FROM items"), json!([["second"]]));
     assert_eq!(node.get(&format!("/v1/undo/{token}")).ok()["notes"], json!([]));
-    assert_eq!(each(&history(&node, "limit=2")["transactions"], "undoes"), json!([null, null]));
-}
-
-#[test]
-fn an_undo_fails_if_it_cannot_put_back_what_it_has_overwritten() {
-    let fleet = TestFleet::up(3, 1);
-    let node = fleet.n(0);
-    node.write("INSERT INTO items VALUES (1, 'old')").ok();
-    let token = stamp(node.write("UPDATE items SET value = 'bad'"));
-    fleet.converge();
-    fleet.partition("n1").unwrap();
-    let edit = fleet.n(1).write("UPDATE items SET value = 'edited'").token();
-    undo(&node, &token).ok();
-    fleet.heal().unwrap();
-    node.rows_after(&edit, "SELECT 1");
-    fleet.converge();
-    // No follow-up is written without its note.
-    let note = fleet.node("n0").unwrap().dir.join("history/runs");
-    std::fs::remove_file(&note).and_then(|()| std::fs::create_dir(&note)).unwrap();
-    assert_prints(&node, &format!("undo {token} --yes"), 1, &["may have overwritten", "Ask again"]);
-    std::fs::remove_dir(&note).unwrap();
-    undo(&node, &token).ok();
-    assert_eq!(node.rows("SELECT value FROM items"), json!([["edited"]]));
+    assert_eq!(each(&history(&node, "limit=1")["transactions"], "undoes"), json!([token]));
 }
 
 #[test]

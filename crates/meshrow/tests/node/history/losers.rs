@@ -5,9 +5,9 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use super::{history, repeat, stamp, undo};
+use super::{force, history, repeat, stamp, undo};
 use crate::damage::write_until_both_logs_are_cut;
-use crate::harness::{Http, Reply, TestFleet, eventually};
+use crate::harness::{Http, TestFleet, eventually};
 
 /// What may happen to a row in each step of a history. `d` deletes it, `i` inserts it, `s` inserts it with
 /// one of its first values, `v` and `w` update those columns, and `k` writes the value that `w` has.
@@ -65,7 +65,7 @@ fn in_every_short_history_an_undo_and_its_repeat_equal_an_undo_that_knew_all() {
     node.rows_after(&in_all(&peer, 2)[2], "SELECT 1");
     let mistakes = [take(&node, "repeated", 3), take(&node, "late", 3)];
     in_all(&editor, 4);
-    undo(&node, &mistakes[0]).ok();
+    force(&node, &mistakes[0]).ok();
     in_all(&editor, 5);
     fleet.heal().unwrap();
     fleet.converge();
@@ -78,8 +78,10 @@ fn in_every_short_history_an_undo_and_its_repeat_equal_an_undo_that_knew_all() {
     for id in 0..histories(STEPS.len()) {
         let history: [_; 6] = std::array::from_fn(|step| action(id, step));
         assert_eq!(repeated.get(&id), late.get(&id), "{history:?}");
-        // An update of the editor's old copy lands in the row that the mistake inserted, which then stays.
-        if !matches!(history, ["i", _, "d", "i" | "di" | "ds", ..]) {
+        // An update of the editor's own copy lands in a new row that the mistake inserted, which then stays.
+        let is_new = matches!(history, ["", _, "" | "v", ..] | [_, _, "d", ..]);
+        let is_edited = history[4..].iter().any(|it| matches!(*it, "v" | "w"));
+        if !(is_new && is_edited && matches!(history[3], "i" | "di" | "ds")) {
             assert_eq!(late.get(&id), unharmed.get(&id), "{history:?}");
         }
     }
@@ -97,7 +99,7 @@ fn a_repeat_puts_back_edits_of_added_columns_whose_types_convert_their_defaults(
         editor.migrate(&format!("ALTER TABLE items ADD COLUMN {column}")).ok();
     }
     editor.write("UPDATE items SET a = 2.5, b = 'edited', c = 8").ok();
-    undo(&node, &token).ok();
+    force(&node, &token).ok();
     fleet.heal().unwrap();
     fleet.converge();
     repeat(&node, &token, 0);
@@ -123,7 +125,7 @@ fn a_forced_undo_keeps_an_inserted_row_that_was_edited_in_an_added_column() {
 }
 
 #[test]
-fn a_repeat_puts_back_an_edit_of_an_unchanged_cell_that_lost_to_an_ignored_mistake() {
+fn a_repeat_puts_back_an_edit_of_an_unchanged_cell_that_lost_to_two_mistakes() {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(0);
     node.write("INSERT INTO items VALUES (1, 10), (2, 0)").ok();
@@ -132,9 +134,9 @@ fn a_repeat_puts_back_an_edit_of_an_unchanged_cell_that_lost_to_an_ignored_mista
     fleet.partition("n1").unwrap();
     fleet.n(1).write("UPDATE items SET value = 50").ok();
     let second = stamp(node.write("UPDATE items SET value = 0"));
-    undo(&node, &format!("{first}?ignore={second}")).ok();
+    [&first, &second].iter().for_each(|token| drop(force(&node, token).ok()));
     fleet.heal().unwrap();
-    repeat(&node, &first, 0);
+    [&first, &second].iter().for_each(|token| drop(repeat(&node, token, 0)));
     assert_eq!(node.rows("SELECT value FROM items"), json!([[50], [50]]));
 }
 
@@ -152,7 +154,7 @@ fn a_repeat_spares_the_later_writes_of_a_member_that_is_down() {
     peer.write("INSERT INTO items VALUES (1, 'new')").ok();
     peer.write("DELETE FROM items WHERE id = 1").ok();
     node.rows_after(&peer.write("UPDATE items SET value = 'off' WHERE id = 2").token(), "SELECT 1");
-    undo(&node, &token).ok();
+    force(&node, &token).ok();
     write_until_both_logs_are_cut(&fleet, [0, 1]);
     fleet.heal().unwrap();
     fleet.converge();
@@ -166,9 +168,8 @@ fn a_repeat_spares_the_later_writes_of_a_member_that_is_down() {
     assert_eq!(rows(), json!([[2, "off"], [3, "old"], [4, "edited"]]));
 }
 
-/// While n2 is cut off, it edits a row. n1 writes after the undo, and its history is `lost` once the logs
-/// have moved on.
-fn repeat_without_a_later_write(lost: fn(&TestFleet)) -> (TestFleet, Reply) {
+/// n2 is cut off, and edits a row. n1 writes later, and its history is `lost` once the logs have moved on.
+fn assert_refused_without_a_later_write(lost: fn(&TestFleet), why: &str) {
     let fleet = TestFleet::up(3, 1);
     let [node, peer, editor] = [0, 1, 2].map(|index| fleet.n(index));
     node.write("INSERT INTO items VALUES (1, 'old')").ok();
@@ -176,104 +177,28 @@ fn repeat_without_a_later_write(lost: fn(&TestFleet)) -> (TestFleet, Reply) {
     fleet.partition("n2").unwrap();
     editor.write("UPDATE items SET value = 'edited'").ok();
     let token = stamp(node.write("UPDATE items SET value = 'bad'"));
-    undo(&node, &token).ok();
+    undo(&node, &token).refused(409, "conflict", "lacks those of n2");
     node.rows_after(&peer.write("INSERT INTO items VALUES (2, 'new')").token(), "SELECT 1");
     write_until_both_logs_are_cut(&fleet, [0, 1]);
     fleet.heal().unwrap();
     fleet.converge();
     lost(&fleet);
     eventually("the others answer", || history(&node, "limit=1")["unasked"] == json!([]));
-    let mut last = None;
-    eventually("no question is lost", || {
-        let body = &last.insert(undo(&node, &token)).body;
-        !body.contains("has stopped answering") && !body.contains("cannot be asked")
-    });
-    (fleet, last.unwrap())
+    let value = || node.rows("SELECT value FROM items WHERE id = 1");
+    undo(&node, &token).refused(409, "conflict", why);
+    assert_eq!(value(), json!([["bad"]]));
+    assert!(force(&node, &token).ok()["notes"][0].as_str().unwrap().contains(why));
+    assert_eq!(value(), json!([["edited"]]));
 }
 
 #[test]
-fn a_repeat_that_needs_a_former_members_history_does_not_advise_another() {
-    let body = repeat_without_a_later_write(let_n1_leave).1.body;
-    assert!(body.contains("token_expired") && body.contains("cannot be put back"), "{body}");
+fn an_undo_needs_force_once_a_later_write_is_in_no_history_and_no_log() {
+    assert_refused_without_a_later_write(lose_history_of_n1, "n1 has a gap in its history");
 }
 
 #[test]
-#[should_panic(expected = "the edit stays overwritten")]
-fn known_issue_that_a_repeat_puts_no_edit_back_once_a_member_that_wrote_after_the_undo_has_left() {
-    let (fleet, _) = repeat_without_a_later_write(let_n1_leave);
-    let value = fleet.n(0).rows("SELECT value FROM items WHERE id = 1");
-    assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
-}
-
-#[test]
-#[should_panic(expected = "the edit stays overwritten")]
-fn known_issue_that_a_repeat_puts_no_edit_back_if_a_write_after_the_undo_is_in_no_history() {
-    let (fleet, _) = repeat_without_a_later_write(lose_history_of_n1);
-    let value = fleet.n(0).rows("SELECT value FROM items WHERE id = 1");
-    assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
-}
-
-/// n1 writes another row before the undo, and nothing after it. Then the logs move on, and n2 returns
-/// with its edit. The repeat comes once n1's history is `lost`.
-fn assert_repeat_does_without_n1(lost: fn(&TestFleet)) {
-    let fleet = TestFleet::up(3, 1);
-    let [node, peer, editor] = [0, 1, 2].map(|index| fleet.n(index));
-    node.write("INSERT INTO items VALUES (1, 'old')").ok();
-    fleet.converge();
-    fleet.partition("n2").unwrap();
-    editor.write("UPDATE items SET value = 'edited'").ok();
-    peer.write("INSERT INTO items VALUES (2, 'before')").ok();
-    let token = stamp(node.write("UPDATE items SET value = 'bad' WHERE id = 1"));
-    node.rows_after(&peer.write("INSERT INTO items VALUES (3, 'after')").token(), "SELECT 1");
-    undo(&node, &token).ok();
-    fleet.stop("n1").and_then(|_| fleet.start("n1")).unwrap();
-    write_until_both_logs_are_cut(&fleet, [0, 1]);
-    fleet.heal().unwrap();
-    fleet.converge();
-    lost(&fleet);
-    node.write("DELETE FROM items WHERE id = 0").ok();
-    eventually("it has pruned", || node.status()["markers"] == 0);
-    fleet.stop("n0").and_then(|_| fleet.start("n0")).unwrap();
-    eventually("the edit is put back", || {
-        undo(&node, &token).status == 200
-            && node.rows("SELECT value FROM items WHERE id = 1") == json!([["edited"]])
-    });
-}
-
-#[test]
-fn a_repeat_does_without_the_history_of_a_member_that_wrote_only_other_rows() {
-    assert_repeat_does_without_n1(lose_history_of_n1);
-}
-
-#[test]
-fn a_repeat_puts_an_edit_back_once_a_later_writer_has_left() {
-    assert_repeat_does_without_n1(let_n1_leave);
-}
-
-/// Nothing restarts, and the repeat does not wait for pruning.
-#[test]
-fn a_repeat_just_after_a_later_writer_has_left_never_gives_up_on_the_edit() {
-    let fleet = TestFleet::up(3, 1);
-    let [node, peer, editor] = [0, 1, 2].map(|index| fleet.n(index));
-    node.write("INSERT INTO items VALUES (1, 'old')").ok();
-    fleet.converge();
-    fleet.partition("n2").unwrap();
-    editor.write("UPDATE items SET value = 'edited'").ok();
-    let token = stamp(node.write("UPDATE items SET value = 'bad'"));
-    node.rows_after(&peer.write("INSERT INTO items VALUES (2, 'new')").token(), "SELECT 1");
-    undo(&node, &token).ok();
-    write_until_both_logs_are_cut(&fleet, [0, 1]);
-    fleet.heal().unwrap();
-    fleet.converge();
-    let_n1_leave(&fleet);
-    eventually("the others answer", || history(&node, "limit=1")["unasked"] == json!([]));
-    eventually("no question is lost", || {
-        let body = undo(&node, &token).body;
-        assert!(!body.contains("cannot be put back"), "{body}");
-        !body.contains("has stopped answering") && !body.contains("cannot be asked")
-    });
-    let value = node.rows("SELECT value FROM items WHERE id = 1");
-    assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
+fn it_needs_force_too_once_that_writes_member_has_left() {
+    assert_refused_without_a_later_write(let_n1_leave, "a former member's history is gone");
 }
 
 fn let_n1_leave(fleet: &TestFleet) {

@@ -5,6 +5,7 @@ mod feed;
 mod listing;
 mod losers;
 mod repeats;
+mod reservations;
 mod several;
 mod undo;
 
@@ -35,14 +36,18 @@ fn undo(node: &Http, token_and_params: &str) -> Reply {
     node.post(&format!("/v1/undo/{token_and_params}"), "")
 }
 
-/// Repeats an undo until only `absent` members do not answer. A link that has just healed may
-/// still lose one question, and no other failure is expected.
+fn force(node: &Http, token: &str) -> Reply {
+    undo(node, &format!("{token}?force"))
+}
+
+/// Runs an undo until only `absent` members do not answer, by force if there are any. A link that has
+/// just healed may still lose a question, and no other failure is expected.
 fn repeat(node: &Http, token: &str, absent: usize) -> Value {
     let mut last = Value::Null;
     eventually("the members have answered", || {
-        let reply = undo(node, token);
+        let reply = if absent > 0 { force(node, token) } else { undo(node, token) };
         if reply.status != 200 {
-            reply.refused(500, "unknown_outcome", "has stopped answering");
+            reply.refused(409, "conflict", "needs the writes of every member");
             return false;
         }
         last = reply.ok();

@@ -1,4 +1,4 @@
-//! Undos that run while a member is away, and the repeats that finish them.
+//! Undos that run while a member is away, by force, and the repeats that make them exact.
 
 use std::fs;
 use std::io::Write;
@@ -7,7 +7,7 @@ use std::net::TcpStream;
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
-use super::{assert_prints, command, history, repeat, stamp, undo};
+use super::{assert_prints, command, force, history, repeat, stamp, undo};
 use crate::damage::write_until_the_log_is_cut;
 use crate::grants::{As, TAIL};
 use crate::harness::{Http, ITEMS, TestFleet, eventually};
@@ -30,7 +30,7 @@ fn an_undo_finishes_though_the_rows_that_it_deleted_are_too_large_to_keep() {
     fleet.converge();
     fleet.partition("n1").unwrap();
     fleet.n(1).write("UPDATE certs SET owner = 'ann' WHERE id = 7").ok();
-    undo(&node, &token).ok();
+    force(&node, &token).ok();
     fleet.heal().unwrap();
     repeat(&node, &token, 0);
     assert_eq!(node.rows("SELECT id, length(pem), owner FROM certs"), json!([[7, 100, "ann"]]));
@@ -51,7 +51,7 @@ fn repeats_put_back_the_edits_of_members_that_return_one_after_the_other() {
     fleet.n(2).write("UPDATE items SET value = 'second' WHERE id = 1").ok();
     fleet.n(2).write("DELETE FROM items WHERE id = 2").ok();
     fleet.kill("n2").and_then(|_| fleet.heal()).unwrap();
-    undo(&node, &token).ok();
+    force(&node, &token).ok();
     fleet.start("n1").unwrap();
     repeat(&node, &token, 1);
     assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "first"], [2, "first"]]));
@@ -70,8 +70,8 @@ fn a_repeat_puts_back_an_edit_that_two_undos_overwrote_and_names_its_write() {
     fleet.converge();
     fleet.partition("n1").unwrap();
     fleet.n(1).write("UPDATE items SET value = 'edited'").ok();
-    undo(&node, &newer).ok();
-    undo(&node, &older).ok();
+    force(&node, &newer).ok();
+    force(&node, &older).ok();
     fleet.heal().unwrap();
     await_answers(&node);
     repeat(&node, &newer, 0);
@@ -79,7 +79,7 @@ fn a_repeat_puts_back_an_edit_that_two_undos_overwrote_and_names_its_write() {
     assert_eq!(node.rows("SELECT value FROM items"), json!([["edited"]]), "{text}");
     let latest = history(&node, "limit=1");
     let written = latest["transactions"][0]["token"].as_str().unwrap();
-    assert!(status == 0 && text.contains(&format!("finished by {written}")), "{text}");
+    assert!(status == 0 && text.contains(&format!("run again as {written}")), "{text}");
     assert_prints(&node, &format!("undo {older} --yes"), 0, &["nothing to do"]);
 }
 
@@ -103,7 +103,7 @@ fn a_repeat_puts_back_edits_that_lost_to_the_mistake_but_revives_no_row() {
         "INSERT INTO items VALUES (3, 'bad'), (5, 'bad')"
     ]);
     let token = stamp(node.post("/v1/transactions", bad));
-    undo(&node, &token).ok();
+    force(&node, &token).ok();
     fleet.heal().unwrap();
     repeat(&node, &token, 0);
     assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "edited"], [2, "edited"], [5, "new"]]));
@@ -130,7 +130,8 @@ fn undos_that_wait_their_turn_do_not_run_once_their_token_is_removed() {
         let mut socket = TcpStream::connect(node.http.url.trim_start_matches("http://")).unwrap();
         let head = |who| format!("HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {who}{TAIL}\r\n");
         write!(socket, "GET /v1/members {}\r\n", head("prom")).unwrap();
-        write!(socket, "POST /v1/undo/{token} {}Connection: close\r\n\r\n", head("ops")).unwrap();
+        write!(socket, "POST /v1/undo/{token}?force {}Connection: close\r\n\r\n", head("ops"))
+            .unwrap();
         socket
     });
     let rows = |who: &As| who.query("SELECT id FROM items").body.matches("{\"row\"").count();
@@ -152,7 +153,7 @@ fn a_late_update_does_not_revive_a_row_that_a_repeat_deleted_for_another_member(
     fleet.partition("n2").and_then(|_| fleet.partition("n1")).unwrap();
     let token = stamp(node.write("DELETE FROM items"));
     fleet.n(1).write("DELETE FROM items").ok();
-    undo(&node, &token).ok();
+    force(&node, &token).ok();
     let edit = fleet.n(2).write("UPDATE items SET value = 'edited'").ok();
     assert_eq!(edit["results"][0]["rows_affected"], 1);
     fleet.kill("n2").and_then(|_| fleet.heal()).unwrap();
@@ -179,7 +180,7 @@ fn undo_with_a_default_of(bytes: usize) {
     fleet.converge();
     fleet.partition("n1").unwrap();
     fleet.n(1).write("INSERT INTO items VALUES (1, 'edited', NULL)").ok();
-    undo(&node, &token).ok();
+    force(&node, &token).ok();
     fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
     fleet.heal().unwrap();
     node.await_health();
@@ -206,35 +207,10 @@ fn a_repeat_does_not_write_an_insert_that_lost_to_a_delete() {
     fleet.n(1).write("INSERT INTO items VALUES (1, 'skipped'), (2, 'skipped'), (3, 'bad')").ok();
     let bad = json!(["UPDATE items SET value = 'bad'", "INSERT INTO items VALUES (2, 'bad')"]);
     let token = stamp(node.post("/v1/transactions", bad));
-    undo(&node, &token).ok();
+    force(&node, &token).ok();
     fleet.heal().unwrap();
     repeat(&node, &token, 0);
     assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "winner"], [3, "winner"]]));
-}
-
-#[test]
-fn a_repeat_does_not_redo_a_follow_up_that_was_undone_but_puts_back_newer_edits() {
-    let fleet = TestFleet::up(3, 1);
-    let node = fleet.n(0);
-    node.write("INSERT INTO items VALUES (1, 'old'), (2, 'old'), (3, 'old')").ok();
-    let bad = json!(["UPDATE items SET value = 'bad'", "INSERT INTO items VALUES (4, 'bad')"]);
-    let token = stamp(node.post("/v1/transactions", bad));
-    fleet.converge();
-    fleet.partition("n0").unwrap();
-    let first = fleet.n(1).write("UPDATE items SET value = 'first' WHERE id <> 3").token();
-    fleet.n(2).rows_after(&first, "SELECT 1");
-    fleet.kill("n1").unwrap();
-    fleet.n(2).write("UPDATE items SET value = 'second' WHERE id IN (2, 3)").ok();
-    fleet.kill("n2").and_then(|_| fleet.heal()).unwrap();
-    undo(&node, &token).ok();
-    fleet.start("n1").unwrap();
-    repeat(&node, &token, 1);
-    assert_eq!(node.rows("SELECT id FROM items WHERE value = 'first'"), json!([[1], [2], [4]]));
-    let latest = history(&node, "limit=1");
-    undo(&node, latest["transactions"][0]["token"].as_str().unwrap()).ok();
-    fleet.start("n2").unwrap();
-    repeat(&node, &token, 0);
-    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "old"], [2, "second"], [3, "second"]]));
 }
 
 /// Each undo first waits some seconds for the member that is down, so the others queue.
@@ -247,7 +223,7 @@ fn undos_that_wait_their_turn_are_refused_together_once_their_origin_is_silent()
     fleet.converge();
     fleet.kill("n2").unwrap();
     let replies = std::thread::scope(|scope| {
-        let asking = tokens.map(|token| scope.spawn(move || undo(node, &token).body));
+        let asking = tokens.map(|token| scope.spawn(move || force(node, &token).body));
         eventually("the first is undone", || {
             node.rows("SELECT count(*) FROM items") != json!([[5]])
         });
@@ -269,19 +245,14 @@ fn a_repeat_deletes_a_row_again_whose_updater_has_lost_its_history() {
 }
 
 #[test]
-#[should_panic(expected = "the row stays revived")]
-fn known_issue_that_a_repeat_keeps_a_deleted_row_if_neither_history_nor_log_has_its_update() {
+fn a_repeat_is_refused_if_neither_history_nor_log_has_a_write_that_it_needs() {
     let (fleet, token) = with_an_undo_beside_a_delete_and_an_update();
     let node = fleet.n(0);
     lose_history_of_n2(&fleet);
     write_until_the_log_is_cut(&node, &fleet.node("n0").unwrap().dir);
     fleet.converge();
-    eventually("the members have answered", || {
-        let reply = undo(&node, &token);
-        reply.body.contains("some writes since then are not known")
-            || reply.status == 200 && reply.ok()["unasked"] == json!([])
-    });
-    assert_eq!(node.rows("SELECT * FROM items WHERE id = 1"), json!([]), "the row stays revived");
+    await_answers(&node);
+    undo(&node, &token).refused(409, "conflict", "n2 has a gap in its history");
 }
 
 fn lose_history_of_n2(fleet: &TestFleet) {
@@ -299,7 +270,7 @@ fn with_an_undo_beside_a_delete_and_an_update() -> (TestFleet, String) {
     fleet.partition("n2").and_then(|_| fleet.partition("n1")).unwrap();
     fleet.n(1).write("DELETE FROM items").ok();
     let token = stamp(node.write("DELETE FROM items"));
-    undo(&node, &token).ok();
+    force(&node, &token).ok();
     fleet.n(2).write("UPDATE items SET value = 'edited'").ok();
     fleet.heal().unwrap();
     fleet.converge();
@@ -313,62 +284,4 @@ fn repeat_after_a_delete_and_an_update(meanwhile: fn(&TestFleet)) {
     meanwhile(&fleet);
     repeat(&node, &token, 0);
     assert_eq!(node.rows("SELECT * FROM items"), json!([]), "the row stays revived");
-}
-
-#[test]
-fn a_repeat_keeps_and_lists_a_deleted_row_that_was_edited_after_it_came_back() {
-    let fleet = TestFleet::up(4, 1);
-    let (node, editor) = (fleet.n(0), fleet.n(3));
-    node.write("INSERT INTO items VALUES (1, 'old'), (2, 'old')").ok();
-    fleet.converge();
-    fleet.partition("n2").and_then(|_| fleet.partition("n1")).unwrap();
-    fleet.n(1).write("DELETE FROM items").ok();
-    let token = stamp(node.write("DELETE FROM items"));
-    editor.rows_after(&token, "SELECT 1");
-    std::thread::scope(|scope| {
-        scope.spawn(|| undo(&node, &token).ok());
-        // It comes too soon after the undo for history's sample of what its node held.
-        let edit = || editor.write("UPDATE items SET value = 'edited' WHERE id = 1").ok();
-        eventually("it is edited", || (0..100).any(|_| edit()["results"][0]["rows_affected"] == 1));
-    });
-    fleet.n(2).write("UPDATE items SET value = 'later'").ok();
-    fleet.heal().unwrap();
-    fleet.converge();
-    let reply = repeat(&node, &token, 0);
-    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "later"]]));
-    assert_eq!(reply["left"][0]["key"], json!([1]), "{reply}");
-}
-
-#[test]
-fn a_repeat_remembers_what_its_undo_ignored() {
-    let fleet = TestFleet::up(3, 1);
-    let node = fleet.n(0);
-    node.write("INSERT INTO items VALUES (1, 'old')").ok();
-    let first = stamp(node.write("UPDATE items SET value = 'bad'"));
-    fleet.converge();
-    fleet.partition("n1").unwrap();
-    fleet.n(1).write("UPDATE items SET value = 'edited'").ok();
-    let second = stamp(node.write("UPDATE items SET value = 'bad'"));
-    undo(&node, &format!("{first}?ignore={second}")).ok();
-    assert_eq!(node.rows("SELECT value FROM items"), json!([["old"]]));
-    fleet.heal().unwrap();
-    repeat(&node, &first, 0);
-    let value = node.rows("SELECT value FROM items");
-    assert_eq!(value, json!([["edited"]]), "the edit stays overwritten");
-}
-
-#[test]
-fn a_repeat_remembers_what_an_earlier_repeat_ignored() {
-    let fleet = TestFleet::up(3, 1);
-    let node = fleet.n(0);
-    node.write("INSERT INTO items VALUES (1, 'old')").ok();
-    let first = stamp(node.write("UPDATE items SET value = 'bad'"));
-    fleet.converge();
-    fleet.partition("n1").unwrap();
-    let second = stamp(fleet.n(1).write("UPDATE items SET value = 'bad'"));
-    undo(&node, &first).ok();
-    undo(&node, &format!("{first}?ignore={second}")).ok();
-    fleet.heal().unwrap();
-    repeat(&node, &first, 0);
-    assert_eq!(node.rows("SELECT value FROM items"), json!([["old"]]));
 }

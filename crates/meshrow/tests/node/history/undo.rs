@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use serde_json::json;
 
-use super::{assert_prints, each, history, stamp, undo};
+use super::{assert_prints, each, history, repeat, stamp, undo};
 use crate::catch_up::await_seal;
 use crate::harness::{StopOnDrop, TestFleet, eventually, numbers};
 use crate::process::Process;
@@ -84,12 +84,17 @@ fn they_are_kept_too_if_the_undos_node_is_killed_just_after_its_commit_and_is_as
             while node.rows("SELECT id FROM items WHERE id = 30000") == json!([])
                 && !asking.is_finished()
             {}
-            // It now waits for its peers.
             fleet.pause("n2").and_then(|_| fleet.kill("n0")).unwrap();
         });
         fleet.resume("n2").and_then(|_| fleet.start("n0")).unwrap();
         node.await_health();
+        repeat(&node, token, 0);
     });
+}
+
+fn time_of(reply: &serde_json::Value) -> u64 {
+    let token: meshrow_core::token::Token = reply["token"].as_str().unwrap().parse().unwrap();
+    token.write.unwrap().time
 }
 
 fn race_an_undo(first: fn(&TestFleet, &str)) {
@@ -104,7 +109,7 @@ fn race_an_undo(first: fn(&TestFleet, &str)) {
     ];
     let token = stamp(here.post("/v1/transactions", json!(bad)));
     fleet.converge();
-    let (done, (last, kept)) = std::thread::scope(|scope| {
+    let (done, (last, mut kept)) = std::thread::scope(|scope| {
         let stopper = StopOnDrop(&stop);
         let writer = scope.spawn(|| {
             let (mut last, mut kept) = (0, Vec::new());
@@ -115,7 +120,7 @@ fn race_an_undo(first: fn(&TestFleet, &str)) {
                     format!("DELETE FROM items WHERE id = {id} - 2"),
                 ];
                 let reply = far.post("/v1/transactions", json!(edits)).ok();
-                kept.extend((reply["results"][0]["rows_affected"] == 1).then_some((id, "edited")));
+                kept.extend((reply["results"][0]["rows_affected"] == 1).then(|| (id, time_of(&reply))));
                 last = id;
                 std::thread::sleep(std::time::Duration::from_millis(5));
             }
@@ -138,6 +143,11 @@ fn race_an_undo(first: fn(&TestFleet, &str)) {
         "{}",
         done["notes"]
     );
+    // An update that is stamped after the undo goes with its row, as with any delete.
+    let undone_at = time_of(&history(&here, "node=n0&limit=1")["transactions"][0]);
+    kept.retain(|it| it.1 < undone_at);
+    let kept = Vec::from_iter(kept.into_iter().map(|it| (it.0, "edited")));
+    assert!(!kept.is_empty());
     assert_eq!(here.rows("SELECT -id, value FROM items WHERE id < 0 ORDER BY 1"), json!(kept));
 }
 
@@ -257,7 +267,7 @@ fn what_has_been_written_since_is_left_alone_and_listed_even_after_pruning() {
     let first = stamp(here.write("UPDATE t SET a = 1 WHERE k = 7"));
     let second =
         stamp(there.write_with(&format!("after={first}"), "UPDATE t SET a = 2 WHERE k = 7"));
-    assert_prints(&here, &format!("undo {first} --yes"), 0, &[&second, "nothing to do"]);
+    assert_prints(&here, &format!("undo {first}"), 0, &[&second, "no row changes"]);
     [second, first].iter().for_each(|token| _ = undo(&here, token).ok());
     assert_eq!(here.rows("SELECT a FROM t WHERE k = 7"), json!([["old"]]));
     fleet.converge();

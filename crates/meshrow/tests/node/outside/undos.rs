@@ -8,7 +8,7 @@ use crate::process::Process;
 
 #[test]
 #[ignore = "needs root, to mount a disk"]
-fn an_undo_that_outlives_a_power_cut_has_the_history_by_which_it_is_finished() {
+fn an_undo_that_outlives_a_power_cut_is_not_run_twice() {
     let temp = tempfile::tempdir().unwrap();
     let volume = Volume::new(temp.path());
     let dir = &volume.path.join("node");

@@ -1,10 +1,9 @@
 //! The fleet's history, put together from what each member keeps of its own transactions.
 
 pub(super) mod claims;
-mod follow_ups;
 mod questions;
-mod rivals;
 mod undo;
+mod undo_host;
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -12,9 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use meshrow_api::{ApiError, Code, History, HistoryEntry, HistoryGap, Purged};
+use meshrow_api::{ApiError, Code, History, HistoryEntry, HistoryGap, Purged, Unasked};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
+use meshrow_core::token::Token;
 use meshrow_history::{Ages, Filter, Listed, Span, Spans};
 use meshrow_store::{Caller, Schema};
 use tokio::sync::{Mutex, Semaphore};
@@ -100,7 +100,7 @@ impl Node {
             )
         });
         let Survey { mut history, covered, answered, .. } =
-            self.survey(&holders, (&filter, caller), None).await;
+            self.survey(&holders, (&filter, caller)).await;
         let after =
             history.transactions.last().filter(|_| history.more).map_or(filter.after, |it| it.time);
         let missing = writes.between(after, filter.until).without(&covered);
@@ -152,16 +152,19 @@ impl Node {
         Ok(purged)
     }
 
-    async fn survey(
-        &self,
-        holders: &[Holder],
-        (filter, caller): (&Filter, &Caller),
-        after: Option<HlcTimestamp>,
-    ) -> Survey {
+    /// Gets every write that these members have acknowledged, and gives those that did not answer.
+    async fn catch_up_with(&self, holders: &[Holder]) -> Result<Vec<Unasked>, ApiError> {
+        let nothing = Filter { after: self.now(), until: 0, ..Filter::default() };
+        let survey = self.survey(holders, (&nothing, Caller::unlimited())).await;
+        let acknowledged = Vec::from_iter(survey.last_writes.iter().map(|&it| Token::from(it)));
+        self.wait_for(&acknowledged, Some(CATCH_UP_TIME)).await.map(|()| survey.history.unasked)
+    }
+
+    async fn survey(&self, holders: &[Holder], (filter, caller): (&Filter, &Caller)) -> Survey {
         let is_by_age = filter.ages != Ages::default();
         let question = match is_by_age && self.0.disk.with_fleet_state(FleetState::has_format_5) {
             true => Question::ListByAge(filter.clone(), caller.into(), filter.ages),
-            false => Question::List(filter.clone(), caller.into(), after),
+            false => Question::List(filter.clone(), caller.into(), None),
         };
         let mut survey = Survey::default();
         let History { transactions, more, unasked, .. } = &mut survey.history;
@@ -179,7 +182,7 @@ impl Node {
             let is_own = |entry: &HistoryEntry| {
                 let maker =
                     entry.token.parse().ok().and_then(|it: HlcTimestamp| makers.get(&it.origin));
-                filter.only_undos || maker.is_none_or(|id| *id == holder.id)
+                maker.is_none_or(|id| *id == holder.id)
             };
             let named = |entry| HistoryEntry { node: holder.name.clone(), ..entry };
             transactions.extend(listed.transactions.into_iter().filter(is_own).map(named));
@@ -205,7 +208,7 @@ impl Node {
     /// The origins that have run on those of `holders` that answer.
     async fn origins_of(&self, holders: &[Holder], caller: &Caller) -> Vec<OriginId> {
         let nothing = Filter { after: self.now(), until: 0, ..Filter::default() };
-        let survey = self.survey(holders, (&nothing, caller), None).await;
+        let survey = self.survey(holders, (&nothing, caller)).await;
         survey.answered.into_iter().flat_map(|(_, origins)| origins).collect()
     }
 

@@ -1,13 +1,14 @@
 //! What members ask each other about their histories, and how each answers.
 
 use std::pin::Pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream::{FuturesUnordered, Stream};
 use meshrow_api::{ApiError, Code, Unasked};
 use meshrow_core::ids::{Address, HlcTimestamp, MemberId};
 use meshrow_core::token::Token;
-use meshrow_history::undo::{Edit, Search};
+use meshrow_history::undo::{Recall, Search};
 use meshrow_history::{Ages, Filter, Listed};
 use meshrow_store::{Caller, Grants, Role};
 use serde::de::DeserializeOwned;
@@ -21,18 +22,25 @@ use crate::node::{internal, unblock};
 pub(super) enum Question {
     /// The answer is a [`Listed`], from when the member holds this transaction.
     List(Filter, Permit, Option<HlcTimestamp>),
-    /// The answer is a [`meshrow_history::undo::Found`].
-    Search(Search),
-    /// The answer is the JSON of a [`meshrow_api::Undo`].
-    Undo(HlcTimestamp, UndoOptions, Permit),
+    /// These two and `EarlyEdits` served the undo of 0.5.0, and are refused.
+    EarlySearch,
+    EarlyUndo,
     /// The answer is a number of bytes.
     Purge,
-    /// The answer is that of [`meshrow_history::History::judge_edits`]. Since format 5.
-    Edits(Vec<Edit>),
+    EarlyEdits,
     /// The answer is a [`Dealings`](super::claims::Dealings). Since format 5.
     Stranded(Vec<HlcTimestamp>),
     /// The answer is a [`Listed`]. Since format 5.
     ListByAge(Filter, Permit, Ages),
+    /// The answer is the JSON of a [`meshrow_api::Undo`]. It and those after it are of format 6.
+    Undo(HlcTimestamp, UndoOptions, Permit),
+    /// The answer is a [`Met`](super::undo_host::Met), from when the member holds this token. It
+    /// waits so long for that.
+    Meet(String, Duration),
+    /// The answer is a [`meshrow_history::undo::Found`].
+    Search(Search),
+    /// The answer is that of [`meshrow_history::History::recall`].
+    Recall(Recall),
 }
 
 /// A caller as the asking node knows it. Each node has its own tokens file.
@@ -161,10 +169,17 @@ impl Node {
                     let undo = tokio::spawn(undo).await.map_err(internal).flatten();
                     encode(undo.and_then(|it| serde_json::to_string(&it).map_err(internal)))
                 }
-                Question::Edits(edits) => {
-                    let judge =
-                        move |_: &_| Ok(disk.history().judge_edits(&edits, disk.time_of_day()));
-                    encode(self.search_history(judge).await)
+                Question::Meet(token, wait) => {
+                    encode(self.answer_undo(&token, wait.min(CATCH_UP_TIME)).await)
+                }
+                Question::Recall(recall) => {
+                    let recalled = self.search_history(move |schema| {
+                        Ok(disk.history().recall(&recall, schema.catalog(), disk.time_of_day()))
+                    });
+                    encode(recalled.await)
+                }
+                Question::EarlySearch | Question::EarlyUndo | Question::EarlyEdits => {
+                    encode(super::undo::check_format(&Default::default()))
                 }
                 Question::Stranded(stamps) => encode(self.dealings_with(stamps).await),
                 Question::Purge => {

@@ -1,23 +1,22 @@
 //! Undoes a transaction on the node that made it, which alone has the values that it replaced.
 
 use std::fmt::Display;
-use std::sync::Arc;
 use std::time::Instant;
 
 use futures_util::StreamExt;
 use meshrow_api::words::some_of;
-use meshrow_api::{ApiError, Code, HistoryEntry, TableChanges, Undo, WriteReply};
+use meshrow_api::{ApiError, Code, HistoryEntry, Undo};
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::token::Token;
-use meshrow_history::undo::{Plan, Undoing, max_undo_bytes, pairs_since, standing};
-use meshrow_history::{Filter, Listed, Unfinished};
-use meshrow_store::{Caller, Line, Script};
+use meshrow_history::undo::{self, Outcome, Request};
+use meshrow_history::{Filter, Listed, Role, Source};
+use meshrow_store::{Caller, refused};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::runtime::Handle;
 
-use super::follow_ups::Others;
 use super::questions::{Failure, Holder, Question};
-use super::{CATCH_UP_TIME, Survey};
+use super::undo_host::UndoHost;
 use crate::node::acknowledge::Saved;
 use crate::node::cancel::Cancel;
 use crate::node::{internal, unblock};
@@ -27,10 +26,8 @@ use crate::{Node, WriteOptions};
 pub struct UndoOptions {
     /// Whether to write the inverse, or only to say what it is.
     pub apply: bool,
-    /// Go by values alone where history is missing, and leave out what the schema no longer has.
+    /// Pass absent members and gaps in history, and leave out what the schema no longer has.
     pub force: bool,
-    /// Transactions whose writes it need not keep.
-    pub ignore: Vec<HlcTimestamp>,
     /// How many of the rows that are left alone to pass over in the list.
     pub skip: u64,
 }
@@ -38,20 +35,11 @@ pub struct UndoOptions {
 /// When a member last failed to answer an undo, and why.
 pub(super) type LastSilence = Option<(Instant, String)>;
 
-pub(super) fn rows(tables: &[TableChanges]) -> u64 {
-    tables.iter().map(TableChanges::rows).sum()
-}
-
-/// Nothing if it changed no row.
-pub(super) fn token_of(reply: WriteReply) -> Option<String> {
-    reply.version.map(|_| reply.token)
-}
-
-pub(super) fn stamp_in(token: &Option<String>) -> Option<HlcTimestamp> {
+fn stamp_in(token: &Option<String>) -> Option<HlcTimestamp> {
     token.as_ref()?.parse::<Token>().ok()?.write
 }
 
-/// An undo stands on its follow-ups, and on whatever it found to be undone already.
+/// An undo stands on all that it has read, and a repeat on the undo that it found.
 fn saved_by(undo: &Undo) -> Saved<'static> {
     Saved::Everything(stamp_in(&undo.token).or(stamp_in(&undo.already_undone)))
 }
@@ -80,6 +68,7 @@ impl Node {
         caller: &Caller,
     ) -> Result<Undo, ApiError> {
         self.readers()?;
+        self.0.disk.with_fleet_state(check_format)?;
         let holder = self.holder_of(stamp).await?;
         let (apply, defaults) = (options.apply, WriteOptions::default());
         let pending = apply.then(|| self.pending(&defaults)).transpose()?;
@@ -94,8 +83,8 @@ impl Node {
         };
         // The node that made the write need not be strict, though this one is.
         if let Some(pending) = pending.filter(|it| it.is_strict()) {
-            let survey = self.catch_up_with(std::slice::from_ref(&holder), stamp, None).await;
-            if !survey.is_ok_and(|it| it.history.unasked.is_empty()) {
+            let unasked = self.catch_up_with(std::slice::from_ref(&holder)).await;
+            if !unasked.is_ok_and(|it| it.is_empty()) {
                 let why = "its writes did not reach this node, which must wait for their copies";
                 return Err(unanswered(Code::UnknownOutcome, &holder, why));
             }
@@ -185,6 +174,8 @@ impl Node {
         options: UndoOptions,
         caller: Caller,
     ) -> Result<Undo, ApiError> {
+        // The member that asks has seen the format change, but this one may not have.
+        self.0.disk.with_fleet_state(check_format)?;
         let defaults = WriteOptions::default();
         let pending = options.apply.then(|| self.pending(&defaults)).transpose()?;
         let mut undo = self.carry_out_undo(stamp, options, caller).await?;
@@ -202,148 +193,54 @@ impl Node {
         caller: Caller,
     ) -> Result<Undo, ApiError> {
         let _turn = self.0.history.undoing.lock().await;
-        let survey = self.catch_up_with(&self.holders(), stamp, None).await?;
-        let pair =
-            |it: &HistoryEntry| Some((it.token.parse().ok()?, it.undoes.as_ref()?.parse().ok()?));
-        let undos = standing(survey.history.transactions.iter().filter_map(pair).collect());
-        let first = undos.iter().find(|it| it.1 == stamp).map(|it| it.0);
-        let already_undone = first.map(|it| it.to_string());
-        let mistaken =
-            pairs_since(stamp, &undos).filter(|it| Some(it[0]) < first).flatten().collect();
-
-        let (disk, asker, node) = (self.0.disk.clone(), caller.clone(), self.0.config.name.clone());
-        let (transaction, target, mut undoing) = self
-            .search_history(move |schema| {
-                let entry =
-                    disk.history().find(stamp, disk.time_of_day()).ok_or_else(|| gone(stamp))?;
-                let described =
-                    HistoryEntry { node, ..entry.describe(schema.catalog(), &asker, |_| {})? };
-                Ok((described, entry.clone(), Undoing::new(entry, schema.clone(), &asker, &undos)?))
-            })
-            .await?;
-        let unasked = survey.history.unasked.clone();
-        let mut undo = Undo { transaction, already_undone, unasked, ..Undo::default() };
-        let unfinished = self.0.disk.history().unfinished_undo(stamp);
-        undoing.ignored.extend(&options.ignore);
-        if let (Some(note), Some(_)) = (&unfinished, &undo.already_undone) {
-            undoing.ignored.extend(&note.ignored);
-        }
-        let put_backs = undoing.put_backs.iter().copied();
-        let others = Others {
-            cancelled: undoing.ignored.iter().copied().collect(),
-            put_backs: put_backs.filter(|it| first.is_none_or(|first| *it < first)).collect(),
-            mistaken,
-        };
-        if undo.already_undone.is_some() {
-            match unfinished {
-                Some(mut note) if options.apply => {
-                    if options.ignore.iter().any(|it| !note.ignored.contains(it)) {
-                        note.ignored.extend(options.ignore);
-                        self.set_unfinished(stamp, Some(note)).await?;
-                    }
-                    self.finish(&mut undo, (&target, &others), survey, &caller).await?
-                }
-                Some(_) => undo.notes.push(
-                    "that undo may have overwritten edits: apply it again to put them back".into(),
-                ),
-                None => {}
-            }
-            return Ok(undo);
-        }
-        let mut object = |what: String, remedy: &str| match options.force {
-            true => {
-                undo.notes.push(what);
-                Ok(())
-            }
-            false => {
-                Err(ApiError::new(Code::Conflict, format!("{what}. With force, the undo {remedy}")))
-            }
-        };
-        if let Some(misfit) = &undoing.misfit {
-            object(format!("the schema no longer fits {stamp}: {misfit}"), "leaves that out")?;
-        }
-        let (undoing, unknown, held) = self.find_rivals(undoing, stamp, &survey).await?;
-        if !unknown.is_empty() {
-            let remedy =
-                "compares values there, and so can bring back a row that was deleted again since";
-            object(survey.explain(&unknown), remedy)?;
-        }
-
-        let (mut plan, lines) = self.plan_undo(undoing, options.skip, &caller).await?;
-        undo.tables = plan.changes(None);
-        let planned = rows(&undo.tables);
-        if options.apply && planned > 0 {
-            self.set_unfinished(stamp, Some(Unfinished { held, ignored: options.ignore })).await?;
-            let reply = self.write_lines(lines, stamp, &caller).await?;
-            (undo.tables, undo.token) = (plan.changes(Some(&reply.results)), token_of(reply));
-        }
-        let overtaken = planned - rows(&undo.tables);
-        undo.left_rows = plan.left_rows + overtaken;
-        let (disk, written) = (self.0.disk.clone(), stamp_in(&undo.token));
-        undo.left = unblock(move || {
-            let effects =
-                |stamp| disk.history().find(stamp, disk.time_of_day()).map(|entry| entry.rows);
-            if overtaken > 0
-                && let Some(effects) = written.map_or(Some(Default::default()), effects)
-            {
-                // The undo is written, and the count is right even if the list stays short.
-                let _ = plan.leave_those_not_in(&effects);
-            }
-            Ok(plan.left)
-        })
-        .await
-        .unwrap_or_default();
-        if options.apply && planned > 0 {
-            self.finish(&mut undo, (&target, &others), survey, &caller).await?;
-        } else if unfinished.is_some() {
-            undo.notes.push(
-                "an earlier undo was cut short, and may have overwritten edits made while it ran"
-                    .into(),
-            );
-        }
-        Ok(undo)
-    }
-
-    /// Gets every write that these members have acknowledged, and lists the undos since `stamp`. Each
-    /// answers only once it holds `after`, so whatever it writes next is stamped later.
-    pub(super) async fn catch_up_with(
-        &self,
-        holders: &[Holder],
-        stamp: HlcTimestamp,
-        after: Option<HlcTimestamp>,
-    ) -> Result<Survey, ApiError> {
-        let filter = Filter { after: stamp.time, only_undos: true, ..Filter::default() };
-        let survey = self.survey(holders, (&filter, Caller::unlimited()), after).await;
-        let acknowledged = Vec::from_iter(survey.last_writes.iter().map(|&it| Token::from(it)));
-        self.wait_for(&acknowledged, Some(CATCH_UP_TIME)).await.map(|()| survey)
-    }
-
-    pub(super) async fn plan_undo(
-        &self,
-        undoing: Undoing,
-        skip: u64,
-        caller: &Caller,
-    ) -> Result<(Plan, Vec<Arc<Line>>), ApiError> {
-        let (readers, caller) = (self.readers()?, caller.clone());
-        let disk = self.0.disk.clone();
+        let (node, runtime) = (self.clone(), Handle::current());
         unblock(move || {
-            let mut plan = undoing.plan(&readers, skip)?;
-            plan.check_size(disk.with_fleet_state(max_undo_bytes), disk.history())?;
-            plan.take_lines(&caller).map(|lines| (plan, lines))
+            let (transaction, request) = node.request_for(stamp, &options, &caller)?;
+            let client = caller.name().into();
+            let source = Source { client, undoes: Some(stamp), ..Source::default() };
+            let mut host = UndoHost::new(&node, source)?;
+            let done = runtime.block_on(undo::run(&mut host, &request))?;
+            let Outcome { written, earlier, tables, left_rows, left, absent, notes } = done;
+            let [token, already_undone] = [written, earlier].map(|it| it.map(|it| it.to_string()));
+            let unasked = host.unasked(&absent);
+            Ok(Undo { transaction, token, already_undone, tables, left_rows, left, unasked, notes })
         })
         .await
     }
 
-    pub(super) async fn write_lines(
+    /// Also describes the transaction. To undo an undo is to let its target stand again. This blocks.
+    fn request_for(
         &self,
-        new: Vec<Arc<Line>>,
-        undoes: HlcTimestamp,
+        stamp: HlcTimestamp,
+        &UndoOptions { apply, force, skip }: &UndoOptions,
         caller: &Caller,
-    ) -> Result<WriteReply, ApiError> {
-        // The undo waits for copies once, after its last write.
-        let options =
-            WriteOptions { caller: caller.clone(), strict: Some(false), ..WriteOptions::default() };
-        let script = Script { new, undoes: Some(undoes), ..Script::default() };
-        self.commit(script, &options, &Notify::new()).await
+    ) -> Result<(HistoryEntry, Request), ApiError> {
+        let (disk, schema) = (&self.0.disk, self.readers()?.schema()?);
+        let find =
+            |stamp| disk.history().find(stamp, disk.time_of_day()).ok_or_else(|| gone(stamp));
+        let entry = find(stamp)?;
+        let described = entry.describe(schema.catalog(), caller, |_| {})?;
+        let (target, stands) = match entry.source.role {
+            Role::Undo(undo) => (find(undo.target)?, !undo.stands),
+            _ => (entry, false),
+        };
+        for changes in target.describe(schema.catalog(), Caller::unlimited(), |_| {})?.tables {
+            let Some(name) = changes.table else { continue };
+            caller.check_write(&name)?;
+            refused::check_tables(schema.catalog(), |it| it == name)?;
+        }
+        // An undo that outlives a power cut can then be run again.
+        if apply && let Err(error) = disk.history().sync() {
+            tracing::warn!("history cannot be synced before an undo: {error}");
+        }
+        let origins = disk.history().origins();
+        let described = HistoryEntry { node: self.0.config.name.clone(), ..described };
+        Ok((described, Request { target, stands, origins, apply, force, skip }))
     }
+}
+
+/// Refuses an undo while some member may not know how to take part.
+pub(super) fn check_format(fleet_state: &FleetState) -> Result<(), ApiError> {
+    let error = "undo needs the fleet's format 6: first upgrade every member to 0.6.0 or later";
+    fleet_state.has_format_6().then_some(()).ok_or_else(|| ApiError::new(Code::Conflict, error))
 }

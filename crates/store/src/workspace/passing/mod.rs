@@ -29,6 +29,7 @@ pub(crate) use self::access::Access;
 use self::judge::Judge;
 pub(crate) use self::restrict::replay;
 pub use self::slow::{Forker, SlowWrite};
+pub use self::splice::Amended;
 pub(crate) use self::splice::key_hashes;
 use crate::{Error, Feed, Result};
 

@@ -9,14 +9,15 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use meshrow_core::mapped;
 use meshrow_core::rows::{
-    Effect, EffectReader, EffectWriter, Knew, Op, TableId, put_alone, put_knew,
+    Effect, EffectReader, EffectWriter, Knew, Op, TableId, Value, put_alone, put_knew,
 };
 use meshrow_core::threshold::{self, Threshold};
+use meshrow_schema::Catalog;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Keys;
 use crate::rows::layout::Layout;
-use crate::{Result, Spool};
+use crate::{Local, Result, Spool};
 
 /// A chunk ends at either size.
 const CHUNK_EFFECTS: Threshold<usize> = threshold::Path::Sorting.at(64, 2);
@@ -166,6 +167,41 @@ impl Splice {
     }
 }
 
+/// The effects of a transaction that has no statements, and is planned again for some rows.
+pub struct Amended {
+    splice: Splice,
+    has_changed: bool,
+}
+
+impl Amended {
+    pub fn new(catalog: &Catalog, first: &Local) -> Result<Self> {
+        let mut splice = Splice::new(Layout::all(catalog)?);
+        splice.append(&first.rows, [(0, first.row_count)].into_iter())?;
+        Ok(Self { splice, has_changed: false })
+    }
+
+    /// The effects on the rows with these keys are now those of `new`.
+    pub fn replace(&mut self, keys: &[(TableId, Vec<Value>)], new: &Local) -> Result<()> {
+        let encode = |(table, key): &(TableId, Vec<Value>)| {
+            let mut encoded = Vec::new();
+            self.splice.layout(*table).encode_key(key, &mut encoded);
+            (encoded, (*table, key.clone()))
+        };
+        let keys = keys.iter().map(encode).collect();
+        self.has_changed = true;
+        self.splice.remove(&keys)?;
+        self.splice.append(&new.rows, [(0, new.row_count)].into_iter())
+    }
+
+    /// Brings the `first` up to date.
+    pub fn finish(self, first: &mut Local, dir: &Arc<Path>) -> Result<()> {
+        if self.has_changed {
+            (first.rows, first.row_count) = self.splice.finish(dir)?;
+        }
+        Ok(())
+    }
+}
+
 /// The sorted hashes of the keys that these effects have in some tables.
 pub(crate) fn key_hashes(rows: &[u8], tables: &[Arc<Layout>]) -> Result<Vec<u64>> {
     key_hashes_of(rows, tables, |_| true)
@@ -204,8 +240,7 @@ fn saying(knew: Knew) -> Bytes {
 
 /// No effect refers to a long value of the one before, so those need no copy.
 fn as_lead(effect: &Effect) -> Vec<u8> {
-    let is_short =
-        |cell: &&(_, meshrow_core::rows::Value)| cell.1.as_ref().identity().2.len() <= 1024;
+    let is_short = |cell: &&(_, Value)| cell.1.as_ref().identity().2.len() <= 1024;
     let cell = |cell| Some(cell).filter(is_short).cloned().unwrap_or((cell.0, Default::default()));
     let (key, cells) = (effect.key.clone(), effect.cells.iter().map(cell).collect());
     let mut lead = Vec::new();

@@ -1,0 +1,115 @@
+//! A transaction whose old values take rows back to how it found them.
+
+use std::collections::hash_map::Entry::{Occupied, Vacant};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::mapped::Watch;
+use meshrow_core::rows::Op;
+use meshrow_model::ApiError;
+use meshrow_schema::{Catalog, Table};
+use meshrow_store::{OldRow, OldRows};
+
+use super::{Cells, RowId, row_id};
+use crate::{Held, unreadable};
+
+/// Where each row's records are. Few rows have more than one.
+#[derive(Default)]
+pub(super) struct Places {
+    first: HashMap<RowId, usize>,
+    more: HashMap<RowId, Vec<usize>>,
+}
+
+impl Places {
+    pub fn add(&mut self, row: RowId, at: usize) {
+        match self.first.entry(row) {
+            Occupied(_) => self.more.entry(row).or_default().push(at),
+            Vacant(place) => _ = place.insert(at),
+        }
+    }
+
+    pub fn of(&self, row: &RowId) -> impl Iterator<Item = usize> {
+        self.first.get(row).into_iter().chain(self.more.get(row).into_iter().flatten()).copied()
+    }
+
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = &RowId> {
+        self.first.keys()
+    }
+}
+
+/// What a transaction's old values say of one row.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Finding {
+    NoRow,
+    SomeCells,
+    WholeRow,
+}
+
+impl Finding {
+    /// Given that of its earlier effects on the row, and its next.
+    pub fn then(so_far: Option<Self>, op: Op) -> Self {
+        match (so_far, op) {
+            (None, Op::Insert) => Self::NoRow,
+            (None | Some(Self::SomeCells), Op::Delete) => Self::WholeRow,
+            _ => so_far.unwrap_or(Self::SomeCells),
+        }
+    }
+}
+
+pub(super) struct Rewound {
+    pub stamp: HlcTimestamp,
+    /// It saw at least this much.
+    pub held: Arc<Held>,
+    pub old: Bytes,
+    places: Places,
+}
+
+/// The row that some old values are of, unless its table is gone.
+pub(super) fn row_of(catalog: &Catalog, old: &OldRow) -> Option<RowId> {
+    let table = catalog.table_by_id(old.table)?;
+    let cell = |id| old.cells.iter().find(|cell| cell.0 == id).map(|cell| cell.1.to_value());
+    Some(row_id(table, &Vec::from_iter(table.key.iter().filter_map(|part| cell(part.column)))))
+}
+
+impl Rewound {
+    pub fn new(
+        stamp: HlcTimestamp,
+        (held, old): (Arc<Held>, Bytes),
+        catalog: &Catalog,
+    ) -> Result<Self, ApiError> {
+        let (mut places, _watch) = (Places::default(), Watch::over(&old));
+        for row in OldRows::new(&old) {
+            let row = row.map_err(unreadable)?;
+            row_of(catalog, &row).into_iter().for_each(|id| places.add(id, row.offset));
+        }
+        Ok(Self { stamp, held, old, places })
+    }
+
+    /// Takes a `row` back to before this transaction. A whole one lacks the columns added since.
+    pub fn rewind(
+        &self,
+        (id, table): (&RowId, &Table),
+        finding: Finding,
+        row: Option<Cells>,
+    ) -> Result<Option<Cells>, ApiError> {
+        if finding == Finding::NoRow {
+            return Ok(None);
+        }
+        let mut old = Cells::new();
+        for found in self.places.of(id).filter_map(|at| OldRows::new(&self.old[at..]).next()) {
+            let cells = found.map_err(unreadable)?.cells.into_iter();
+            for (column, value) in cells.filter(|it| table.column_by_id(it.0).is_some()) {
+                old.entry(column).or_insert_with(|| value.to_value());
+            }
+        }
+        if old.is_empty() {
+            return Err(unreadable("a row's old values are missing"));
+        }
+        Ok(match finding {
+            Finding::WholeRow => Some(old),
+            _ => row.map(|row| row.into_iter().chain(old).collect()),
+        })
+    }
+}

@@ -1,0 +1,138 @@
+//! Short histories that chance seldom reaches, and undos that must not be refused.
+
+use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::writer::ANSWER_TIME;
+
+use crate::History;
+use crate::world::World;
+
+impl History {
+    /// Row 0 is on every node.
+    fn with_a_row() -> Self {
+        let history = Self::new(0, 0, false);
+        history.write(0, 0, "i");
+        history.with(World::gossip);
+        history
+    }
+
+    fn with<T>(&self, change: impl FnOnce(&mut World) -> T) -> T {
+        change(&mut self.world.borrow_mut())
+    }
+
+    /// Gives its stamp.
+    fn write(&self, at: usize, key: i64, way: &'static str) -> HlcTimestamp {
+        self.with(|world| {
+            world.pass(100);
+            world.write(at, vec![(key, way)]);
+            world.nodes[at].held.last().unwrap().stamp()
+        })
+    }
+
+    /// As if a day had passed with no pruning.
+    fn forget_all_writes(&self) {
+        self.with(|world| {
+            for node in &mut world.nodes {
+                node.trimmed.extend(node.held.iter().map(|it| it.stamp()));
+                node.history.clear();
+            }
+        });
+    }
+
+    fn advance_until(&mut self, at: usize, is_due: impl Fn(&World) -> bool) {
+        while !is_due(&self.world.borrow()) {
+            assert!(self.advance(at).is_none());
+        }
+    }
+}
+
+#[test]
+fn a_row_that_a_cut_off_member_deleted_just_before_the_mistake_does_not_come_back() {
+    let mut history = History::with_a_row();
+    history.with(|it| it.cut_off.insert(1));
+    history.write(1, 0, "d");
+    let mistake = history.write(0, 0, "d");
+    history.undo_now(0, (mistake, false), false).unwrap_err();
+    history.with(|it| it.cut_off.clear());
+    history.undo_now(0, (mistake, false), false).unwrap();
+    history.finish().unwrap();
+}
+
+#[test]
+fn an_edit_is_kept_at_whichever_moment_of_the_undo_it_is_made() {
+    for pauses in 0.. {
+        let mut history = History::with_a_row();
+        let mistake = history.write(0, 0, "u");
+        history.begin_undo(0, (mistake, false), false);
+        let has_ended = (0..pauses).any(|_| history.advance(0).is_some());
+        history.write(1, 0, "a");
+        assert_eq!(history.finish().unwrap()["undos"], 1);
+        if has_ended {
+            return;
+        }
+    }
+}
+
+#[test]
+fn an_undo_counts_from_the_log_when_its_members_history_is_gone() {
+    let mut history = History::with_a_row();
+    let older = history.write(0, 0, "a");
+    history.with(World::gossip);
+    let newer = history.write(1, 0, "u");
+    history.undo_now(1, (newer, false), false).unwrap();
+    history.with(|it| it.nodes[1].history.clear());
+    history.undo_now(0, (older, false), false).unwrap();
+    history.finish().unwrap();
+}
+
+#[test]
+fn an_insert_that_missed_a_delete_stays_lost_when_a_later_insert_is_undone() {
+    let mut history = History::with_a_row();
+    history.write(0, 1, "i");
+    history.write(0, 1, "d");
+    history.write(1, 1, "i");
+    history.with(|it| it.cut_off.insert(1));
+    let mistake = history.write(0, 1, "i");
+    history.with(|it| it.cut_off.clear());
+    history.undo_now(0, (mistake, false), false).unwrap();
+    assert_eq!(history.with(|it| it.nodes[0].row(&[1.into()])), None);
+    history.finish().unwrap();
+}
+
+#[test]
+fn an_undo_needs_no_history_from_before_its_target_though_nothing_has_been_pruned() {
+    for (key, way) in [(0, "u"), (0, "d"), (0, "di"), (1, "i")] {
+        for later in ["a", "d", "di"] {
+            let mut history = History::with_a_row();
+            // History's sample of what the node holds lags by a few writes.
+            (0..20).for_each(|_| _ = history.write(0, 2, "a"));
+            history.forget_all_writes();
+            (0..20).for_each(|_| _ = history.write(0, 2, "a"));
+            history.write(0, 3, "i");
+            let mistake = history.write(0, key, way);
+            history.with(World::gossip);
+            history.write(1, key, later);
+            for stands in [false, true] {
+                history.undo_now(0, (mistake, stands), false).unwrap();
+            }
+            history.finish().unwrap();
+        }
+    }
+}
+
+#[test]
+fn writes_wait_only_for_the_answer_time_if_an_undo_stops_with_its_stamp_reserved() {
+    let mut history = History::with_a_row();
+    let mistake = history.write(0, 0, "u");
+    history.begin_undo(0, (mistake, false), false);
+    history.advance_until(0, |it| it.nodes[0].schedule.reserved().is_some());
+    history.with(|world| {
+        world.write(0, vec![(1, "i")]);
+        for (millis, has_row) in [(ANSWER_TIME.as_millis() as u64 - 1, false), (1, true)] {
+            world.pass(millis);
+            world.nodes[0].work();
+            assert_eq!(world.nodes[0].row(&[1.into()]).is_some(), has_row);
+        }
+    });
+    // It goes on after all, and must not use that stamp.
+    assert_eq!(history.finish().unwrap()["undos"], 1);
+}

@@ -1,0 +1,187 @@
+//! A small fleet, and the rows that it must end with.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use fastrand::Rng;
+use meshrow_core::control::{Admission, Candidate, Control, Decree};
+use meshrow_core::ids::{FleetId, HlcTimestamp, MemberId, Micros};
+use meshrow_core::rows::{Effect, Op, Value, oracle};
+use meshrow_core::writer::Storage;
+use meshrow_history::Entry;
+use meshrow_history::undo::Cells;
+
+use crate::node::{Node, Write, shown};
+
+pub const NODES: usize = 4;
+
+pub type Counts = BTreeMap<String, u64>;
+
+pub struct World {
+    pub nodes: Vec<Node>,
+    /// Those that have not left.
+    pub members: Vec<usize>,
+    pub cut_off: BTreeSet<usize>,
+    /// How often a member is asked.
+    pub patience: u32,
+    /// For each target, the stamp of its latest undo, and whether it stands since.
+    pub asked: BTreeMap<HlcTimestamp, (HlcTimestamp, bool)>,
+    decrees: u64,
+    pub counts: Counts,
+}
+
+impl World {
+    /// Clocks differ by up to `skew`.
+    pub fn new(rng: &mut Rng, skew: Micros) -> Self {
+        let mut nodes =
+            Vec::from_iter((1..=NODES as u64).map(|id| Node::new(MemberId(id), rng.fork())));
+        nodes.iter_mut().for_each(|it| it.wall = 1000 + rng.u64(..=skew));
+        let found = nodes[0].author.clone().found(1, FleetId(1), nodes[0].member, nodes[0].info());
+        let Ok(()) = nodes[0].record(&found);
+        let admission = |node: &Node| {
+            let (member, member_info, origin) = (node.member, node.info(), node.origin());
+            Admission {
+                candidate: Candidate { member, member_info, origin, has_data: false },
+                replaces: Vec::new(),
+            }
+        };
+        let decree = Decree::Admit(nodes[1..].iter().map(admission).collect());
+        let (cut_off, asked, counts) = Default::default();
+        let (members, patience) = ((0..NODES).collect(), rng.choice([1, 4]).unwrap());
+        let mut world = Self { nodes, members, cut_off, patience, asked, decrees: 0, counts };
+        assert!(world.decree(0, decree));
+        world.gossip();
+        world.nodes[1..].iter_mut().for_each(Node::start);
+        world.gossip();
+        world
+    }
+
+    pub fn count(&mut self, what: &str) {
+        *self.counts.entry(what.into()).or_default() += 1;
+    }
+
+    /// Stamps go on by so many microseconds, and the schedules by as many milliseconds.
+    pub fn pass(&mut self, time: u64) {
+        for node in &mut self.nodes {
+            (node.wall, node.now) = (node.wall + time, node.now + Duration::from_millis(time));
+        }
+    }
+
+    pub fn can_reach(&self, a: usize, b: usize) -> bool {
+        self.members.contains(&b) && self.cut_off.contains(&a) == self.cut_off.contains(&b)
+    }
+
+    /// An entry of a history that the node can reach.
+    pub fn entry(&self, at: usize, stamp: HlcTimestamp) -> Option<&Entry> {
+        (0..NODES)
+            .filter(|it| self.can_reach(at, *it))
+            .find_map(|it| self.nodes[it].history.get(&stamp))
+    }
+
+    /// Offers a node up to so many of a peer's transactions.
+    pub fn pull(&mut self, to: usize, from: usize, most: usize) {
+        if self.can_reach(to, from)
+            && let Ok([node, peer]) = self.nodes.get_disjoint_mut([to, from])
+        {
+            peer.held.iter().filter(|txn| node.offer(txn)).take(most).count();
+        }
+    }
+
+    pub fn sync(&mut self, to: usize, from: usize) {
+        self.pull(to, from, usize::MAX);
+        self.nodes[to].work();
+    }
+
+    pub fn gossip(&mut self) {
+        for to in self.members.repeat(2) {
+            (0..NODES).for_each(|from| self.sync(to, from));
+        }
+    }
+
+    pub fn write(&mut self, at: usize, steps: Vec<(i64, &'static str)>) {
+        let node = &mut self.nodes[at];
+        node.work();
+        // It is refused if others of its kind have waited ten seconds for an undo that hangs.
+        let is_taken = node.schedule.push_write(Write { steps, since: node.now }).is_ok();
+        assert!(is_taken || node.schedule.is_reserving());
+        node.work();
+    }
+
+    /// Passes it without a vote, if the node has all earlier ones.
+    pub fn decree(&mut self, at: usize, decree: Decree) -> bool {
+        let (node, number) = (&mut self.nodes[at], self.decrees + 1);
+        node.work();
+        let has_passed = node.fleet_state.decree_number() == self.decrees
+            && !node.schedule.is_reserving()
+            && node.fleet_state.allows(&decree)
+            && node.publish(Control::Decree { number, decree });
+        self.decrees += u64::from(has_passed);
+        has_passed
+    }
+
+    pub fn report(&mut self, at: usize) {
+        let node = &mut self.nodes[at];
+        node.publish(Control::Report(node.fleet_state.report()));
+    }
+
+    pub fn seal(&mut self, at: usize, rng: &mut Rng) {
+        for _ in 0..3 {
+            self.members.clone().into_iter().for_each(|it| self.report(it));
+            self.gossip();
+        }
+        self.nodes[at].fleet_state.next_seal().map(|seal| self.decree(at, Decree::Seal(seal)));
+        self.gossip();
+        for at in self.members.clone().into_iter().filter(|_| rng.f32() < 0.7) {
+            let node = &mut self.nodes[at];
+            if node.tables.prune(node.fleet_state.prunable()) > 0 {
+                self.count("tombstones pruned");
+            }
+        }
+    }
+
+    /// The specification. It never looks at what an undo wrote.
+    fn specified(&self, key: &[Value]) -> Option<Cells> {
+        let mut all = BTreeMap::<_, Vec<&Effect>>::new();
+        for (stamp, effects) in self.nodes.iter().flat_map(|it| &it.told) {
+            all.insert(*stamp, effects.iter().filter(|it| it.key == key).collect());
+        }
+        let undone_at = |stamp| self.asked.get(stamp).filter(|it| !it.1).map(|it| it.0);
+        let is_edited_within = |after, before| {
+            let mut within = all.range(after..before).filter(|it| undone_at(it.0).is_none());
+            within.any(|it| it.1.iter().any(|it| it.op == Op::Update))
+        };
+        let counting = all.iter().filter(|(stamp, effects)| {
+            let last = effects.iter().rfind(|it| it.op != Op::Update);
+            let adds_row =
+                [effects.first(), last].iter().all(|it| it.is_some_and(|it| it.op == Op::Insert));
+            undone_at(stamp).is_none_or(|undo| adds_row && is_edited_within(**stamp, undo))
+        });
+        let history =
+            Vec::from_iter(counting.flat_map(|(at, all)| all.iter().map(|it| (*at, *it))));
+        let table = self.nodes[self.members[0]].table();
+        oracle::rows(history.into_iter()).into_values().next().map(|it| shown(table, &key[0], &it))
+    }
+
+    /// Call it once all is delivered.
+    pub fn check(&self) -> Result<(), String> {
+        for (key, at) in
+            (0..2).flat_map(|key| self.members.iter().map(move |at| ([key.into()], at)))
+        {
+            let (row, right) = (self.nodes[*at].row(&key), self.specified(&key));
+            if row != right {
+                let told = BTreeMap::from_iter(self.nodes.iter().flat_map(|it| &it.history));
+                let lines = told.values().map(|it| {
+                    let effects = meshrow_core::rows::decode(&it.rows).unwrap();
+                    let effects = effects.iter().filter(|it| it.key == key);
+                    let effects = Vec::from_iter(effects.map(|it| (it.op, it.knew, &it.cells)));
+                    format!("{} {:?} {effects:?}\n", it.stamp, it.source.role)
+                });
+                return Err(format!(
+                    "node {at} has {row:?}, and not {right:?}:\n{}",
+                    String::from_iter(lines)
+                ));
+            }
+        }
+        Ok(())
+    }
+}

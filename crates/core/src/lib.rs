@@ -12,6 +12,7 @@
 //! | [`overlay`] | Failure detection and broadcast |
 //! | [`transfer`] | Sending snapshots |
 //! | [`consensus`] | Paxos, for changes to the schema and the members |
+//! | [`term`] | The protocol of linearizable tables, which nothing uses yet |
 //! | [`writer`] | Scheduling and batching the writer's jobs |
 //! | [`replica`] | Crash recovery, and installing a snapshot |
 //!
@@ -50,6 +51,7 @@ pub mod reservation;
 pub mod rows;
 pub mod sorted_map;
 pub mod state;
+pub mod term;
 pub mod threshold;
 pub mod timeline;
 pub mod token;

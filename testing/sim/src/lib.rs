@@ -10,5 +10,6 @@ pub mod queue;
 pub mod scenario;
 pub mod schema;
 pub mod sweep;
+pub mod terms;
 pub mod verdict;
 pub mod world;

@@ -32,5 +32,6 @@ mod spread;
 mod stage;
 mod stops;
 mod summaries;
+mod terms;
 mod voter_links;
 mod voters;

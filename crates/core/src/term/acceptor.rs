@@ -1,0 +1,127 @@
+//! Saves the leader's bundles in order, until it is told to stop.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::{Bundle, Context, Ground, Holding, Message, Output, Run, Term, WINDOW_BYTES};
+use crate::ids::{Micros, OriginId, SECOND};
+
+/// So that one voter with a bad link cannot end a sound term, it obeys others only after this silence.
+const LOYALTY: Micros = SECOND;
+
+#[derive(Default)]
+pub(super) struct Acceptor {
+    /// Accepted, by this run or an earlier one, and not yet applied.
+    held: BTreeMap<(OriginId, u64), Arc<Bundle>>,
+    /// These need not outlast the run, since no later one accepts in them.
+    stopped: BTreeSet<OriginId>,
+    current: Progress,
+}
+
+/// It concerns the node's term.
+#[derive(Default)]
+struct Progress {
+    /// Offers that lack an earlier bundle or a dependency.
+    early: BTreeMap<u64, Arc<Bundle>>,
+    saved: u64,
+    /// The slot that the leader has been told of.
+    told: u64,
+}
+
+impl Acceptor {
+    pub fn new(saved: Vec<Arc<Bundle>>) -> Self {
+        let held = saved.into_iter().map(|it| ((it.term(), it.slot), it)).collect();
+        Self { held, ..Self::default() }
+    }
+
+    pub fn enter_term(&mut self) {
+        self.current = Progress::default();
+    }
+
+    pub fn forget_applied(&mut self, ground: &dyn Ground) {
+        let is_open = |term: &OriginId| ground.end_of(*term).is_none();
+        self.held.retain(|(term, slot), _| is_open(term) && *slot > applied_of(ground, *term));
+        self.stopped.retain(is_open);
+    }
+
+    fn accepts(&self, me: Run, term: &Term) -> bool {
+        term.acceptors.contains(&me) && !self.stopped.contains(&term.id)
+    }
+
+    fn tail(&self, term: OriginId) -> impl DoubleEndedIterator<Item = &Arc<Bundle>> {
+        self.held.range((term, 0)..=(term, u64::MAX)).map(|(_, bundle)| bundle)
+    }
+
+    fn top(&self, ground: &dyn Ground, term: OriginId) -> u64 {
+        self.tail(term).next_back().map_or(ground.applied(), |it| it.slot)
+    }
+
+    pub fn on_accept(&mut self, cx: &mut Context, bundle: Arc<Bundle>) {
+        let Some(term) = cx.ground.term().filter(|it| it.id == bundle.term()) else { return };
+        if !self.accepts(cx.me, term) {
+            return cx.send(term.leader.member, Message::Declined { term: term.id });
+        }
+        if bundle.slot <= self.top(cx.ground, term.id) {
+            // The leader may have missed the answer.
+            self.current.told = 0;
+            return;
+        }
+        let early = &mut self.current.early;
+        early.insert(bundle.slot, bundle);
+        while early.len() > 1 && early.values().map(|it| it.size()).sum::<usize>() > WINDOW_BYTES {
+            early.pop_last();
+        }
+    }
+
+    pub fn on_saved(&mut self, cx: &Context, term: OriginId, slot: u64) {
+        if cx.ground.term().is_some_and(|it| it.id == term) {
+            self.current.saved = self.current.saved.max(slot);
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, term: &Term) {
+        if !self.accepts(cx.me, term) {
+            return;
+        }
+        let mut top = self.top(cx.ground, term.id);
+        self.current.early.retain(|slot, _| *slot > top);
+        // With its dependencies on most acceptors, a committed bundle can always be applied.
+        while let Some(bundle) = self.current.early.get(&(top + 1))
+            && cx.ground.holds(&bundle.deps)
+            && self.tail(term.id).map(|it| it.size()).sum::<usize>() < WINDOW_BYTES
+        {
+            top += 1;
+            cx.out.push(Output::Save(bundle.clone()));
+            self.held.extend(self.current.early.remove(&top).map(|it| ((term.id, top), it)));
+        }
+        let slot = self.current.saved.max(cx.ground.applied());
+        if slot > self.current.told {
+            self.current.told = slot;
+            cx.send(term.leader.member, Message::Accepted { term: term.id, slot });
+        }
+    }
+
+    pub fn on_stop(&mut self, cx: &mut Context, from: Run, term: OriginId) {
+        let is_loyal = cx.ground.term().is_some_and(|it| {
+            it.id == term
+                && self.accepts(cx.me, it)
+                && from.member != it.leader.member
+                && cx.silence < LOYALTY
+        });
+        // Of a closed term it has kept nothing, so its answer would mislead.
+        if !is_loyal && cx.ground.end_of(term).is_none() {
+            let holding = self.stop(cx.ground, term);
+            cx.send(from.member, Message::Stopped { term, holding });
+        }
+    }
+
+    pub fn stop(&mut self, ground: &dyn Ground, term: OriginId) -> Holding {
+        self.stopped.insert(term);
+        Holding { applied: applied_of(ground, term), tail: self.tail(term).cloned().collect() }
+    }
+}
+
+/// For a term that is not closed.
+fn applied_of(ground: &dyn Ground, term: OriginId) -> u64 {
+    if ground.term().is_some_and(|it| it.id == term) { ground.applied() } else { 0 }
+}

@@ -1,0 +1,69 @@
+//! Replays the final order on one sequential database, and compares what clients saw.
+
+use std::collections::BTreeMap;
+
+use super::World;
+use super::clients::{Kind, Rows, number_in, visible};
+use super::replication::Entry;
+
+impl World {
+    pub(super) fn check(&mut self) -> Result<(), &'static str> {
+        let disks = Vec::from_iter(self.members.iter().map(|it| &self.nodes[*it].disk));
+        let longest = disks.iter().max_by_key(|it| it.place()).expect("some member is left");
+        // Writes take the even steps, and reads fall between them.
+        let (mut rows, mut step) = (Rows::new(), 0);
+        let (mut writes, mut states) = (BTreeMap::new(), BTreeMap::new());
+        for entry in &longest.log {
+            if let Entry::Bundle(bundle) = entry {
+                for (op, _) in &self.contents[number_in(&bundle.rows) as usize].ran {
+                    if !writes.contains_key(op) {
+                        step += 2;
+                        writes.insert(*op, (step, self.ops[*op].run(&mut rows).0));
+                    }
+                }
+            }
+            states.insert(entry.place(), (step + 1, rows.clone()));
+        }
+
+        // No survivor knew of this term, so force may have kept a tail that its decree dropped.
+        let is_void = |term| self.faults.will_force && term > 0 && !states.contains_key(&(term, 0));
+        let (mut done, mut counted) = (Vec::new(), Vec::new());
+        for (number, op) in self.ops.iter().enumerate() {
+            if op.turned_away.is_some_and(|term| !is_void(term)) && writes.contains_key(&number) {
+                return Err("a write that was told of no majority took effect");
+            }
+            counted.extend(op.turned_away.map(|_| "refusals without a majority"));
+            let Some(ended) = &op.ended else { continue };
+            let found = match op.kind {
+                Kind::Read => states.get(&ended.place).map(|it| (it.0, it.1 == ended.rows)),
+                _ => writes.get(&number).map(|it| (it.0, it.1 == ended.result)),
+            };
+            let has_its_disk =
+                self.members.contains(&ended.node) && self.nodes[ended.node].disk.id == ended.disk;
+            counted.push(match found.filter(|_| !is_void(ended.place.0)) {
+                None if self.faults.will_force && !has_its_disk => "answers lost by force",
+                None => return Err("an answer was given and then lost"),
+                Some((_, false)) if op.kind == Kind::Read => return Err("a wrong read"),
+                Some((_, false)) => return Err("two winners, or a wrong result"),
+                Some((step, true)) => {
+                    done.push((step, op.began, ended.at));
+                    if op.is_unknown { "answers found by key" } else { "answers" }
+                }
+            });
+        }
+
+        done.sort_unstable();
+        let mut last_begun = 0;
+        for same_step in done.chunk_by(|a, b| a.0 == b.0) {
+            if same_step.iter().any(|(_, _, ended)| *ended < last_begun) {
+                return Err("a stale read, or answers out of real-time order");
+            }
+            last_begun = same_step.iter().map(|it| it.1).fold(last_begun, u64::max);
+        }
+        if disks.iter().any(|disk| visible(disk.rows()) != rows) {
+            return Err("a node's table differs from the agreed order");
+        }
+        counted.into_iter().for_each(|what| self.count(what));
+        Ok(())
+    }
+}

@@ -70,6 +70,7 @@ const DOUBTFUL: Cases = &[
 ];
 
 const INDEXES: Cases = &[
+    ("CREATE INDEX i ON t ((1 / nullif(id, 0)), (1 / nullif(f, 0))); UPDATE t SET f = 0", ""),
     ("CREATE INDEX i ON t ((id::text), (id / 10), (f * 2)) WHERE id % 2 = 0 AND f > 0.5", ""),
     ("CREATE INDEX i ON t (id) WHERE id * id > 0; INSERT INTO t (id) VALUES (4000000000)", "22003"),
     ("CREATE INDEX i ON t ((id * id)); INSERT INTO t (id) VALUES (2) RETURNING id", "2"),

@@ -150,6 +150,13 @@ fn is_int(kind: Type) -> bool {
     kind.is_integer() && kind != Type::Int8
 }
 
+/// Whether it is the translation of `nullif(x, 0)`.
+fn is_null_if_zero(sql: &str) -> bool {
+    let parts = |zero| sql.strip_prefix("iif((")?.strip_suffix(')')?.split_once(zero);
+    let mut all = [" = 0), NULL, ", " = (0.0)), NULL, "].into_iter().filter_map(parts);
+    all.any(|(tested, value)| tested == value)
+}
+
 impl Translator<'_> {
     pub(super) fn operator(&mut self, left: Term, sign: &str, right: Term) -> Result<Term> {
         let (left, right) = (left.into_operand(), right.into_operand());
@@ -209,7 +216,7 @@ impl Translator<'_> {
         };
         let is_nonzero = match &right.origin {
             Origin::Constant(_) => !["0", "(0.0)", "'0'"].contains(&&*right.sql),
-            _ => right.sql.starts_with("nullif(") && right.sql.ends_with(", 0)"),
+            _ => is_null_if_zero(&right.sql),
         };
         self.counts.risks += usize::from(matches!(sign, "/" | "%") && !is_nonzero);
         let times = if sign == "-" { -1 } else { 1 };

@@ -130,7 +130,7 @@ fn plan(recorder: &Recorder, node: &Node, stream: usize, rng: &mut fastrand::Rng
     Plan {
         stream,
         id: recorder.next_id(),
-        idempotency_key: uuid::Uuid::now_v7().to_string(),
+        idempotency_key: Default::default(),
         key: rng.u32(first..=last),
         edit: EDITS[rng.usize(..EDITS.len())],
         large: node.wants_large.swap(false, Relaxed) && recorder.load.large_rows > 0,
@@ -216,6 +216,6 @@ async fn post(
     let after = plan.after.as_ref().map(|(_, token)| format!("&after={token}"));
     let path = format!("/v1/transactions?{params}{}", after.unwrap_or_default());
     let body = recorder.workload.transaction(plan);
-    let key = Some(plan.idempotency_key.as_str());
+    let key = Some(plan.idempotency_key.get_or_init(|| uuid::Uuid::now_v7().to_string()).as_str());
     Workload::written(&recorder.http.post(&node.target.url, &path, &body, key).await?)
 }

@@ -52,7 +52,8 @@ pub type Token = (Id, String);
 pub struct Plan {
     pub stream: usize,
     pub id: Id,
-    pub idempotency_key: String,
+    /// Made just before the first try, as the manual asks. A plan can wait long for that.
+    pub idempotency_key: std::sync::OnceLock<String>,
     pub key: u32,
     pub edit: Edit,
     pub large: bool,

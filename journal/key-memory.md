@@ -49,10 +49,24 @@ Its cost is within the noise that unkeyed writes show. These are microseconds of
 
 **The spare file went too.** It was refreshed on a best effort, so it proved nothing, and a rebuilt node must refuse unknown keys anyway.
 
+## What a second test found
+
+An independent test, run by a model, found four faults.
+
+**A name that was given up was forgotten.** A member ran a bare key, and was restarted under another name. A new disk under the first name then took that for one which the fleet had never had, and ran the key again. From format 6 on, the fleet state keeps each name that a member gives up, for as long as a bare key lasts. It still forgets the names of all but the latest 1,024 retired members.
+
+**A restart hid a leap of the clock.** The first proof of the limit below covered any start. But within one boot the mark tells how long the node was down, and the node already doubted such a clock for SQL. It now judges no key by a time that it doubts.
+
+**A retired node refused bare keys when it rejoined.** A new member has no mark, so it counted as booted, or as a copy. But the same process had just run the disk as the old member, and now passes that on.
+
+**`exec` failed after a boot if its clock was slow.** It sent a write without its fresh key only after a 409, and this refusal is a 503. It now does so exactly when the node refuses that key.
+
+The checker of promises also made its keys before it waited for a pause to end. A disk that was replaced meanwhile rightly refused them. It now makes each just before the first try.
+
 ## What remains
 
-**A node's own clock.** A running node judges keys without any leap of its clock that peers have not confirmed. But suppose that it starts while it is cut off, and its clock and its client's have become an hour fast since it stopped. It runs the key, no peer hears of it, and its disk is replaced. The new disk refuses the key for an hour, as one from the future. After that it sees what it would see if a right clock had just made the key: the same peers, the same disk and the same request. It must run both or neither. Only keys that a node issues avoid this.
+**A node's own clock.** Suppose that a node boots with `trust_disk` while it is cut off, and its clock and its client's are an hour fast. It sees what it would see after an hour more of downtime, so it runs the key. No peer hears of it, and its disk is replaced. The new disk refuses the key for an hour, as one from the future. After that it sees what it would see if a right clock had just made the key: the same peers, the same disk and the same request. So one of the two must refuse a fresh key under right clocks, or the key runs twice. We chose that a cut-off node takes writes. The same holds for up to a minute after a restart, since a mark gives only a lower bound of the downtime.
 
-**Two nodes that run at once under one name** are two nodes. Each learns the other's keys as they arrive, but a retry can be quicker.
+**Two machines under one name.** A node that is cut off sees the same whether or not another machine stands in for it. That other sees the same whether the first is cut off or destroyed. Each must take a fresh key in one of its two cases, so a key that reaches both runs twice. `known_issue_a_cut_off_node_runs_a_key_again_that_its_replacement_elsewhere_has_run` shows it.
 
-**A replay is a new write.** If a key's first run is left out by a seal, the key may run again. An operator who then replays the stranded first run makes both count.
+Two bugs are open: [a replay can repeat a key](bugs/replay_repeats_key_that_an_image_ran_again.md), and so can [0.5.0 on a new disk](bugs/previous_release_on_new_disk_runs_key_again.md).

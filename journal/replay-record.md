@@ -30,6 +30,12 @@ A keyed write's retry succeeds as soon as its node holds the replay. That replac
 
 **Two discards at once both reported the write.** The second found it discarded, and counted it all the same. Two of the first twelve seeds of the random test showed that. A discard now counts only what it gave up itself.
 
+## A damaged copy and a sound one
+
+At first the hash named only the stamps. A sound copy of the same writes then had the same hash, and left its list as replayed, though only it surely had the right values. The hash now differs.
+
+So the sound copy can be replayed after the damaged one. A plain replay skips it, since its rows have changed. A replay writes values and runs no statement, so a forced one leaves its rows as it would have without the first. Refusing it would keep the damage for good. This is a trade-off.
+
 ## Replays of 0.5.0
 
 Those have a key and are not in the record, since some nodes would have applied them before format 6 and some after. A node that still lists such a write finds the old traces, and names the write in an empty transaction. If 0.5.0 had already lost every trace, nothing can tell.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshrow_api::{
-    ApiError, Code, IDEMPOTENCY_KEY_HEADER, MigrationReply, SchemaReply, Statement,
+    ApiError, IDEMPOTENCY_KEY_HEADER, KEY_NOT_RUN, MigrationReply, SchemaReply, Statement,
     TEXT_BYTES_HEADER, Waited, WriteReply,
 };
 use reqwest::header::HeaderValue;
@@ -208,7 +208,7 @@ impl Client {
     /// the write [may have committed](Error::may_have_committed), its key is left in `options`, and the
     /// same call is then a safe retry.
     ///
-    /// A node refuses a new key if this machine's clock is wrong. The write then goes without one.
+    /// A node refuses a new key if its clock or this machine's is wrong. The write then goes without one.
     pub async fn execute_keyed(
         &self,
         statements: &[Statement],
@@ -217,12 +217,11 @@ impl Client {
         if options.idempotency_key.is_some() {
             return self.execute_with(statements, options).await;
         }
-        let keyed = WriteOptions { idempotency_key: Some(new_key()), ..options.clone() };
+        let key = new_key();
+        let refusal = format!("{key:?} {KEY_NOT_RUN}");
+        let keyed = WriteOptions { idempotency_key: Some(key), ..options.clone() };
         match self.execute_with(statements, &keyed).await {
-            // A conflict that names a statement is no refusal of the key.
-            Err(Error::Node { error, .. })
-                if error.code == Code::Conflict && error.statement.is_none() =>
-            {
+            Err(Error::Node { error, .. }) if error.error.contains(&refusal) => {
                 self.execute_with(statements, options).await
             }
             Err(error) if error.may_have_committed() => {

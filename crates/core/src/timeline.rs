@@ -40,9 +40,11 @@ impl Timeline {
         steady.saturating_add_signed(self.offset)
     }
 
-    /// The same without a leap that no peer has confirmed.
-    pub fn sure_time(&self, steady: Micros) -> Micros {
-        self.time(steady).saturating_sub(self.leap)
+    /// The same without a leap that no peer has confirmed. There is none if the node is in doubt, and
+    /// cannot tell by how much, as when its clock leapt while it was stopped.
+    pub fn sure_time(&self, steady: Micros) -> Option<Micros> {
+        let is_known = self.doubt == Doubt::None || self.leap > 0;
+        is_known.then(|| self.time(steady).saturating_sub(self.leap))
     }
 
     /// How far stamps are ahead of the time of day.

@@ -4,6 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+/// Follows the key in each refusal of a write whose idempotency key the node cannot judge.
+pub const KEY_NOT_RUN: &str = "was not run now";
+
 /// Why a request failed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ApiError {

@@ -8,7 +8,7 @@ mod results;
 mod statement;
 mod value;
 
-pub use error::{ApiError, Code};
+pub use error::{ApiError, Code, KEY_NOT_RUN};
 pub use history::{HistoryEntry, LeftAlone, TableChanges};
 pub use results::*;
 pub use statement::{Params, PlainStatement, Statement};

@@ -102,6 +102,7 @@ impl FleetState {
             resigns: false,
         };
         self.origins.insert(stamp.origin, origin);
+        self.note_renamed(id, &member_info.name, stamp);
         if let Some(member) = self.members.get_mut(&id).filter(|m| m.started < Some(stamp)) {
             // An earlier run's reports may be another copy's, and say nothing of this disk.
             (member.started, member.report) = (Some(stamp), Default::default());

@@ -83,6 +83,7 @@ pub(super) struct DecreedSince6 {}
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct HeldSince6 {
     pub replayed: super::replays::Replayed,
+    pub renamed: super::key_memory::Renamed,
 }
 
 /// The fields that a fleet state has in every format.

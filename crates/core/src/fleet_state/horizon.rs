@@ -201,6 +201,7 @@ impl FleetState {
             self.forget_keys();
         }
         self.forget_departures();
+        self.forget_renamed();
     }
 
     /// Whether a member was retired and a seal has since closed all its origins.

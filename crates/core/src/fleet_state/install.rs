@@ -208,6 +208,7 @@ impl FleetState {
         self.keys.iter().for_each(|(member, named)| merged.note_key(*member, *named));
         self.notices.iter().for_each(|(member, notice)| merged.note_notice(*member, *notice));
         merged.merge_replayed(self);
+        merged.merge_renamed(self);
         merged.forget_keys();
         merged
     }

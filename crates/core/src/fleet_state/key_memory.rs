@@ -10,17 +10,22 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::FleetState;
 use crate::control::Control;
-use crate::ids::{MemberId, Micros, SECOND};
+use crate::ids::{HlcTimestamp, MemberId, Micros, SECOND};
 use crate::txn::Txn;
 
 /// How long after its write a key that carries no time is sure not to run again.
 pub const BARE_KEY_LIFE: Micros = 24 * 3600 * SECOND;
 /// Stands for the time of the node's next start.
 const NEXT_START: Micros = Micros::MAX;
+
+/// When each member last gave a name up. It is kept for as long as a bare key of that time lasts.
+pub(super) type Renamed = BTreeMap<(MemberId, String), Micros>;
 
 /// The default is that of a disk whose replies, if it has any, prove nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +51,8 @@ pub enum Unjudged {
     /// It may have run just before the machine booted. The next seal will tell.
     Doubted,
     TooOld,
+    /// The node cannot tell the time, and so the key's age.
+    Timeless,
 }
 
 impl KeyMemory {
@@ -100,6 +107,16 @@ impl KeyMemory {
         }
     }
 
+    /// The same for a node that cannot tell the time. Only a bare key can run, if its age does not matter.
+    pub fn judge_timeless(
+        &self,
+        made: Option<Micros>,
+        fleet_state: &FleetState,
+    ) -> Result<(), Unjudged> {
+        let may_run = made.is_none() && self.judge(None, 0, fleet_state).is_ok();
+        if may_run { Ok(()) } else { Err(Unjudged::Timeless) }
+    }
+
     /// Whether a member may still bring writes that this node made before it last booted.
     fn is_in_doubt(&self, fleet_state: &FleetState) -> bool {
         let mut runs = fleet_state.origins.values();
@@ -123,8 +140,10 @@ impl KeyMemory {
         let (member, name, time) = (*member, &member_info.name, start.stamp().time);
         let is_lost = if self.name == *name {
             // A copy's original may have run on. So may a moved disk's, but a seal waits for that.
+            // The latest disk of a retired member has every key of that.
             self.member != member
                 && fleet_state.member(self.member).is_some()
+                && !(is_latest && fleet_state.is_retired(self.member))
                 && fleet_state.moved_from(member) != Some(self.member)
         } else {
             self.drop_before(now.min(time));
@@ -135,7 +154,7 @@ impl KeyMemory {
             self.lost = time;
         }
         let has_others = fleet_state.unretired().any(|(id, _)| id != member);
-        if has_others && !(is_latest && self.member == member) {
+        if has_others && !is_latest {
             self.doubted = time;
         }
         (self.member, self.name) = (member, name.clone());
@@ -178,10 +197,36 @@ impl KeyMemory {
 }
 
 impl FleetState {
-    /// The members, present or past, whose last name is this one.
+    /// The members, present or past, whose last name is this one, or that have lately given it up.
     fn bearers(&self, name: &str) -> impl Iterator<Item = MemberId> {
         let present = self.members.iter().map(|(id, it)| (id, &it.member_info.name));
-        let all = present.chain(&self.decreed.former_names);
+        let renamed = self.since_6.renamed.keys().map(|(id, name)| (id, name));
+        let all = present.chain(&self.decreed.former_names).chain(renamed);
         all.filter(move |(_, its)| *its == name).map(|(id, _)| *id)
+    }
+
+    /// Takes a member's `start` under this name, before its record does.
+    pub(super) fn note_renamed(&mut self, id: MemberId, name: &str, start: HlcTimestamp) {
+        let Some(member) = self.members.get(&id).filter(|_| self.has_format_6()) else { return };
+        let Some(other) = member.started.filter(|_| member.member_info.name != name) else {
+            return;
+        };
+        let given_up = if other < start { &member.member_info.name } else { name };
+        self.keep_renamed((id, given_up.into()), other.time.max(start.time));
+    }
+
+    fn keep_renamed(&mut self, bearer: (MemberId, String), time: Micros) {
+        let kept = self.since_6.renamed.entry(bearer).or_default();
+        *kept = time.max(*kept);
+    }
+
+    pub(super) fn merge_renamed(&mut self, other: &Self) {
+        other.since_6.renamed.iter().for_each(|(it, time)| self.keep_renamed(it.clone(), *time));
+        self.forget_renamed();
+    }
+
+    pub(super) fn forget_renamed(&mut self) {
+        let oldest = self.prune_point().saturating_sub(BARE_KEY_LIFE);
+        self.since_6.renamed.retain(|_, time| *time >= oldest);
     }
 }

@@ -246,7 +246,10 @@ impl Stranded<'_> {
         let (own, carried) = match is_joined {
             true => {
                 let all = record::spans_of_all(&self.conn, unit)?;
-                ([vec![record::mark_of(unit)], all].concat(), record::all_carried(&self.conn)?)
+                (
+                    [vec![record::mark_of(&self.conn, unit)?], all].concat(),
+                    record::all_carried(&self.conn)?,
+                )
             }
             false => {
                 let carried = record::carried_by(&self.conn, unit[0])?;
@@ -263,7 +266,7 @@ impl Stranded<'_> {
     /// The listed transactions that any node has replayed.
     pub(super) fn already_replayed(&self) -> Result<Vec<HlcTimestamp>, Error> {
         let (all, fleet) = (self.stamps()?, self.shared.committed.lock().fleet_state.clone());
-        if fleet.is_any_replayed(record::mark_of(&all)) {
+        if fleet.is_any_replayed(record::mark_of(&self.conn, &all).map_err(plain)?) {
             return Ok(all);
         }
         let mut replayed = Vec::new();

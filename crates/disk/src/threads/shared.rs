@@ -158,7 +158,7 @@ impl Shared {
         self.timeline.lock().time(now)
     }
 
-    pub fn sure_time(&self) -> Micros {
+    pub fn sure_time(&self) -> Option<Micros> {
         let now = (self.options.clock)();
         self.timeline.lock().sure_time(now)
     }

@@ -322,6 +322,11 @@ impl<'a> Batch<'a> {
         {
             return Ok(earlier.map_or_else(Done::Refused, |it| Done::Written(it, None)));
         }
+        if self.shared.timeline.lock().doubt == Doubt::Lost {
+            let error = "this node has started with a clock that it cannot believe, so it takes no \
+                writes until a peer confirms the time, or it is started with --trust-clock";
+            return Ok(Done::Refused(ApiError::new(Code::NotReady, error)));
+        }
         if let Some(key) = key
             && let Err(error) =
                 key.check_new(key_memory.as_ref(), self.shared.sure_time(), fleet_state)
@@ -338,11 +343,6 @@ impl<'a> Batch<'a> {
                 "this node started again, and lacks what `after` names; nothing was written";
             return Ok(Done::Refused(ApiError::new(Code::NotReady, error)));
         };
-        if self.shared.timeline.lock().doubt == Doubt::Lost {
-            let error = "this node has started with a clock that it cannot believe, so it takes no \
-                writes until a peer confirms the time, or it is started with --trust-clock";
-            return Ok(Done::Refused(ApiError::new(Code::NotReady, error)));
-        }
         let stamp = match self.author.next_stamp(fleet_state, self.shared.wall()) {
             Ok(stamp) => stamp,
             Err(error) => return Ok(Done::Refused(ApiError::new(Code::NotReady, error))),

@@ -89,12 +89,14 @@ impl<'a> Writer<'a> {
     ) -> Self {
         shared.stats.lock().stuck = None;
         let author = Author::new(origin).after(assurance.whole_run(&replica.fleet_state));
+        let is_latest =
+            assurance.covers(&replica.fleet_state) || shared.shown.mark.lock().is_latest;
         Self {
             dir,
             shared,
             member,
             origin,
-            witness: Witness { origin, is_latest: assurance.covers(&replica.fleet_state) },
+            witness: Witness { origin, is_latest },
             replica,
             restart: false,
             room: Room::default(),

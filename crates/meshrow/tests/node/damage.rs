@@ -23,7 +23,7 @@ fn dir_of(fleet: &TestFleet, name: &str) -> PathBuf {
 }
 
 /// Flips a bit of every copy of `bytes` in the file, at this offset into them.
-fn flip_in(path: &Path, bytes: &[u8], offset: usize, mask: u8) {
+pub fn flip_in(path: &Path, bytes: &[u8], offset: usize, mask: u8) {
     let (contents, file) =
         (fs::read(path).unwrap(), File::options().write(true).open(path).unwrap());
     let places = contents.windows(bytes.len()).enumerate().filter(|(_, found)| *found == bytes);
@@ -92,7 +92,9 @@ fn unsent_writes_outlive_a_ruined_file_and_are_there_in_the_first_answer() {
     let (node, old) = (fleet.n(2), member(&fleet.n(2)));
     fleet.partition("n2").unwrap();
     let bump = "UPDATE items SET value = value || '+' WHERE id = 1";
-    node.write_keyed("once", "", bump).ok();
+    // Its disk has been replaced, so it takes no bare key.
+    let key = meshrow_client::new_key();
+    let first = node.write_keyed(&key, "", bump).token();
     fleet.kill("n2").unwrap();
     fs::write(dir_of(&fleet, "n2").join("data.db"), [7; 9000]).unwrap();
     fleet.run(meshrow_fleet::Verb::Start { names: "n2".into(), wait: Default::default() }).unwrap();
@@ -103,7 +105,7 @@ fn unsent_writes_outlive_a_ruined_file_and_are_there_in_the_first_answer() {
     converges("it answers", || reply.insert(node.query("", sql)).status == 200);
     assert_eq!(reply.unwrap().rows(), json!([["value-1.+"]]));
     node.await_health();
-    node.write_keyed("once", "", bump).ok();
+    assert_eq!(node.write_keyed(&key, "", bump).token(), first);
     fleet.converge();
     assert_eq!(fleet.n(0).rows(sql), json!([["value-1.+"]]));
     assert_eq!(member(&node), old);
@@ -397,7 +399,7 @@ fn run(mut command: Command) -> Result<(), String> {
     if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
 }
 
-fn back_up(node: &Http, file: &Path) {
+pub fn back_up(node: &Http, file: &Path) {
     let mut command = Command::new(BINARY);
     command.args(["backup", "--url", &node.url]).arg(file);
     run(command).unwrap();

@@ -1,6 +1,9 @@
 //! Keyed writes that are repeated after their node's disk was rolled back or replaced.
 
+mod clocks;
+mod names;
 mod random;
+mod released;
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -427,8 +430,11 @@ fn an_old_copy_of_a_directory_runs_no_key_again_after_its_peers_have_cut_their_l
         fs::remove_dir_all(&home).and_then(|()| fs::rename(&copy, &home)).unwrap();
         write_until_both_logs_are_cut(&fleet, [0, 1]);
         fleet.start("n2").unwrap();
-        keys.iter()
-            .for_each(|key| drop(node.write_keyed(key, "", ADD).refused(409, "conflict", "")));
+        for key in &keys {
+            let reply = node.write_keyed(key, "", ADD);
+            let is_known = reply.body.contains("committed already");
+            reply.refused(409, "conflict", if is_known { "reply was lost" } else { "cannot tell" });
+        }
         node.write_keyed(&new_key(), "", RAISE).ok();
     }
 }
@@ -451,4 +457,56 @@ fn no_key_of_a_client_passes_for_a_marker_of_the_node() {
     for key in ["meshrow-stranded-1", "meshrow-regained-1", "meshrow-regained-memory"] {
         node.write_keyed(key, "", RAISE).refused(400, "bad_request", "must not begin with");
     }
+}
+
+#[test]
+fn a_node_that_is_restored_from_its_backup_beside_its_log_runs_no_key_again() {
+    for is_ruined in [true, false] {
+        let fleet = TestFleet::up(3, 1);
+        let (node, home, backup) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("saved.db"));
+        let keys = ["own".into(), new_key()];
+        let first = node.write_keyed("saved", STRICT, ADD).token();
+        crate::damage::back_up(&node, &backup);
+        keys.iter().for_each(|key| drop(node.write_keyed(key, STRICT, ADD).ok()));
+        write_until_both_logs_are_cut(&fleet, [2, 0]);
+        // This start leaves a note in the log, by which the node's memory is whole.
+        fleet.stop("n2").and_then(|_| fleet.start("n2")).and_then(|_| fleet.stop("n2")).unwrap();
+        if is_ruined {
+            fs::write(home.join("data.db"), [7; 9000]).unwrap();
+        } else {
+            fs::remove_file(home.join("data.db")).unwrap();
+        }
+        let mut restore = crate::process::meshrow("restore", &home, &[]);
+        assert!(restore.arg(&backup).status().unwrap().success());
+        for _ in 0..2 {
+            fleet.start("n2").unwrap();
+            keys.iter().for_each(|key| assert_unjudged(&node, key));
+            let reply = node.write_keyed("saved", "", ADD);
+            assert!(reply.status == 409 || reply.token() == first, "it ran again");
+            node.write_keyed(&new_key(), "", RAISE).ok();
+            fleet.kill("n2").unwrap();
+        }
+    }
+}
+
+#[test]
+fn known_issue_a_replay_repeats_a_keyed_write_that_an_old_image_has_run_again() {
+    let fleet = TestFleet::up(5, 1);
+    let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
+    let (mark, holder) = (mark_of(&node), fleet.n(3));
+    fleet.converge();
+    take_image(&fleet, "n4", &image);
+    fleet.partition("n3,n4").unwrap();
+    let key = new_key();
+    holder.rows_after(&node.write_keyed(&key, "", ADD).token(), "SELECT 1");
+    fleet.kill("n3,n4").and_then(|_| fleet.heal()).unwrap();
+    fs::remove_file(mark).and_then(|()| fs::remove_dir_all(&home)).unwrap();
+    fs::rename(&image, &home).unwrap();
+    fleet.start("n4").unwrap();
+    eventually("n3 is retired", || fleet.n(0).post("/v1/members/n3/retire", "").status == 200);
+    eventually("the key runs again", || node.write_keyed(&key, "", ADD).status == 200);
+    fleet.start("n3").unwrap();
+    eventually("its first run is stranded", || holder.status()["stranded"] == 1);
+    eventually("it is replayed", || holder.post("/v1/stranded/replay", "").status == 200);
+    converges("both count", || node.count() == 2);
 }

@@ -81,3 +81,26 @@ fn only_what_ran_under_the_nodes_name_takes_keys_from_its_memory() {
         assert_eq!(memory.is_passed_by(&held, &next, true), is_own);
     }
 }
+
+#[test]
+fn a_name_that_a_member_has_given_up_is_no_new_name() {
+    let (mut state, mut first) = fleet();
+    let before = state.clone();
+    start(&mut state, &mut first, (FIRST, "c"), NOW, true);
+    let mut merged = before;
+    merged.merge_renamed(&state);
+    assert_eq!(merged.since_6, state.since_6);
+    let mut memory = KeyMemory::default();
+    start(&mut state, &mut memory, (MemberId(3), "b"), NOW + 1, false);
+    assert_eq!(memory.judge(None, NOW + 1, &state), Err(Unjudged::Lost(BARE_KEY_LIFE)));
+}
+
+#[test]
+fn without_the_time_only_a_bare_key_runs_and_only_on_a_disk_that_has_lost_none() {
+    let (mut state, first) = fleet();
+    assert_eq!(first.judge_timeless(None, &state), Ok(()));
+    assert_eq!(first.judge_timeless(Some(NOW), &state), Err(Unjudged::Timeless));
+    let mut memory = KeyMemory::default();
+    start(&mut state, &mut memory, (MemberId(3), "b"), NOW, false);
+    assert_eq!(memory.judge_timeless(None, &state), Err(Unjudged::Timeless));
+}

@@ -7,7 +7,7 @@ use meshrow_core::control::Control;
 use meshrow_core::fleet_state::{FleetState, KeyMemory, Unjudged};
 use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND};
 use meshrow_core::txn::Txn;
-use meshrow_model::{ApiError, Code};
+use meshrow_model::{ApiError, Code, KEY_NOT_RUN};
 use meshrow_store::Database;
 use rusqlite::Connection;
 use uuid::{Uuid, Variant, Version};
@@ -152,7 +152,7 @@ pub(super) fn refusal(key: &str, why: Unjudged) -> ApiError {
     let cause = match why {
         Unjudged::Ahead(by) => {
             let error = format!(
-                "the write with the Idempotency-Key {key:?} was not run now: the time in that key is \
+                "the write with the Idempotency-Key {key:?} {KEY_NOT_RUN}: the time in that key is \
                  {:.3} s ahead of this node's. Correct the client's clock, or let this node hear its peers'",
                 seconds(by)
             );
@@ -164,10 +164,11 @@ pub(super) fn refusal(key: &str, why: Unjudged) -> ApiError {
             (seconds(left) / 60.0).ceil()
         ),
         Unjudged::Lost(_) | Unjudged::TooOld => "that key is older than its memory".into(),
+        Unjudged::Timeless => "no peer has confirmed the time since its clock leapt".into(),
         Unjudged::Doubted => AWAITS_SEAL.into(),
     };
     let error = format!(
-        "the write with the Idempotency-Key {key:?} was not run now. This node cannot tell whether \
+        "the write with the Idempotency-Key {key:?} {KEY_NOT_RUN}. This node cannot tell whether \
          it has run before, since {cause}. If the write is neither there nor stranded, send it \
          with a new UUIDv7 as its key"
     );

@@ -157,12 +157,16 @@ impl Key {
     pub fn check_new(
         &self,
         memory: Option<&KeyMemory>,
-        now: Micros,
+        now: Option<Micros>,
         fleet_state: &FleetState,
     ) -> Result<(), ApiError> {
         let Some(memory) = memory else { return Ok(()) };
         let made = memory::time_of_key(&self.text);
-        memory.judge(made, now, fleet_state).map_err(|why| memory::refusal(&self.text, why))
+        let verdict = match now {
+            Some(now) => memory.judge(made, now, fleet_state),
+            None => memory.judge_timeless(made, fleet_state),
+        };
+        verdict.map_err(|why| memory::refusal(&self.text, why))
     }
 
     /// Whether a peer has brought a write with this key, of this member or a namesake.

@@ -80,6 +80,9 @@ pub struct MarkFile {
     others: Vec<PathBuf>,
     /// The node's links, once this run has started.
     names: Option<[PathBuf; 2]>,
+    /// The disk has not been rolled back since it last started. A new member has no mark to show that,
+    /// but this process may have seen it under the member before.
+    pub is_latest: bool,
 }
 
 /// What tells one mark in a file from another.
@@ -107,6 +110,7 @@ impl MarkFile {
         origin: OriginId,
         fleet_state: &FleetState,
     ) -> Assurance {
+        let was_latest = self.is_latest || self.names.is_some();
         if self.member != member {
             remove_unused();
             let path = mark_path(member);
@@ -121,6 +125,7 @@ impl MarkFile {
             *self = Self { dir, member, file, is_locked, mark, moved_at, ..Self::default() };
         }
         (self.origin, self.names, self.whole) = (origin, None, None);
+        self.is_latest = self.mark.as_ref().map_or(was_latest, |it| it.is_reached_by(fleet_state));
         self.others = others(dir, member, fleet_state);
         self.elsewhere = read_all(&self.others);
         self.tend();

@@ -9,7 +9,7 @@ use meshrow_core::control::Span;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use rusqlite::{Connection, Params, Row};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::stranded::{columns, stamp_of};
 
@@ -88,10 +88,23 @@ pub fn span_of(conn: &Connection, write: HlcTimestamp, given_up: Micros) -> rusq
     Ok(Span { first: before.map_or(write.time, |it| it + 1), ..Span::of(write) })
 }
 
-/// Names a list that is whole only together, as it is. No origin has that id.
-pub fn mark_of(list: &[HlcTimestamp]) -> Span {
+/// Names a list that is whole only together, as it is. No origin has that id. A sound list has
+/// another name than one of the same writes from a damaged file.
+pub fn mark_of(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Result<Span> {
+    let mut damaged = 0;
+    for &write in list {
+        damaged += u64::from(!is_sound(conn, write)?);
+    }
     let words = list.iter().flat_map(|it| [it.origin.0, it.time]).flat_map(u64::to_le_bytes);
-    Span { origin: OriginId(xxh3_64(&Vec::from_iter(words))), first: 1, last: 1 }
+    Ok(Span {
+        origin: OriginId(xxh3_64_with_seed(&Vec::from_iter(words), damaged)),
+        first: 1,
+        last: 1,
+    })
+}
+
+fn is_sound(conn: &Connection, write: HlcTimestamp) -> rusqlite::Result<bool> {
+    conn.prepare_cached(IS_SOUND)?.query_row(columns(write), |row| row.get(0))
 }
 
 /// What has been replayed once all of this `list` has. That includes writes which were never listed,
@@ -106,9 +119,9 @@ pub fn spans_of_all(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Resul
         let end = end?;
         ends.extend((end.time >= first).then_some((end.origin, Span { first, ..Span::of(end) })));
     }
-    let (mut is_sound, mut singles) = (conn.prepare(IS_SOUND)?, Vec::new());
+    let mut singles = Vec::new();
     for &write in list {
-        if !is_sound.query_row(columns(write), |row| row.get(0))? {
+        if !is_sound(conn, write)? {
             ends.remove(&write.origin);
         } else if write.time < first && singles.len() < MAX_SINGLE_SPANS {
             singles.push(Span::of(write));

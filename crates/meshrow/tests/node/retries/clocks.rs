@@ -1,0 +1,43 @@
+//! Keys while a node's clock, or its client's, is wrong.
+
+use std::fs;
+use std::process::Command;
+
+use meshrow_client::new_key;
+
+use super::{ADD, key_ahead_by};
+use crate::harness::{BINARY, TestFleet, eventually};
+use crate::joining::mark_of;
+
+#[test]
+fn a_node_that_restarts_cut_off_with_a_fast_clock_runs_no_key_from_the_future() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(2);
+    fleet.partition("n2").and_then(|_| fleet.kill("n2")).and_then(|_| fleet.start("n2")).unwrap();
+    node.write_keyed(&new_key(), "", ADD).ok();
+    // By the second start, its own stamps bear the clock out.
+    for _ in 0..2 {
+        fleet.kill("n2").and_then(|_| fleet.skew("n2", 3_600_000)).unwrap();
+        fleet.start("n2").unwrap();
+        let add = "INSERT INTO items SELECT 1 + ifnull(max(id), 0), 0 FROM items";
+        node.write_keyed(&key_ahead_by(3_590_000), "", add).refused(409, "conflict", "its clock");
+        node.write_keyed("bare", "", add).ok();
+    }
+    fleet.heal().unwrap();
+    eventually("it takes a key", || node.write_keyed(&new_key(), "", ADD).status == 200);
+}
+
+#[test]
+fn exec_writes_once_from_a_slow_or_fast_clock_though_its_node_has_just_booted() {
+    for millis in [600_000, -600_000] {
+        let fleet = TestFleet::up(3, 1);
+        let (node, mark) = (fleet.n(2), mark_of(&fleet.n(2)));
+        fleet.skew("n0,n1,n2", millis).and_then(|_| fleet.kill("n2")).unwrap();
+        fs::remove_file(mark).unwrap();
+        fleet.start("n2").unwrap();
+        let url = fleet.node("n2").unwrap().http;
+        let output = Command::new(BINARY).args(["exec", "--url", &url, ADD]).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        assert_eq!(node.count(), 1);
+    }
+}

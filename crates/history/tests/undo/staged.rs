@@ -4,6 +4,7 @@ use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::writer::ANSWER_TIME;
 
 use crate::History;
+use crate::node::Node;
 use crate::world::World;
 
 impl History {
@@ -59,17 +60,42 @@ fn a_row_that_a_cut_off_member_deleted_just_before_the_mistake_does_not_come_bac
 
 #[test]
 fn an_edit_is_kept_at_whichever_moment_of_the_undo_it_is_made() {
-    for pauses in 0.. {
-        let mut history = History::with_a_row();
-        let mistake = history.write(0, 0, "u");
-        history.begin_undo(0, (mistake, false), false);
-        let has_ended = (0..pauses).any(|_| history.advance(0).is_some());
-        history.write(1, 0, "a");
-        assert_eq!(history.finish().unwrap()["undos"], 1);
-        if has_ended {
-            return;
+    // The editor's clock is slow, and its origin's id is the lower in one of these.
+    for (at, editor) in [(0, 1), (1, 0)] {
+        for pauses in 0.. {
+            let mut history = History::with_a_row();
+            history.with(|it| it.nodes[at].wall += 1_000_000);
+            let mistake = history.write(at, 0, "u");
+            history.with(|it| it.pass(100));
+            history.begin_undo(at, (mistake, false), false);
+            let has_ended = (0..pauses).any(|_| history.advance(at).is_some());
+            history.write(editor, 0, "a");
+            assert_eq!(history.finish().unwrap()["undos"], 1);
+            if has_ended {
+                break;
+            }
         }
     }
+}
+
+#[test]
+fn an_edit_is_kept_that_only_a_third_member_holds_since_its_own_disk_was_rolled_back() {
+    let mut history = History::with_a_row();
+    let mistake = history.write(0, 0, "u");
+    history.with(World::gossip);
+    history.write(1, 0, "u");
+    history.with(|world| {
+        world.sync(2, 1);
+        let image = Node::new(world.nodes[1].member, world.nodes[1].rng.fork());
+        world.nodes[1].told = std::mem::replace(&mut world.nodes[1], image).told;
+        world.sync(1, 0);
+        world.pass(100);
+        world.nodes[1].wall = world.nodes[0].wall;
+        world.nodes[1].start();
+        world.sync(0, 1);
+    });
+    history.undo_now(0, (mistake, false), false).unwrap();
+    history.finish().unwrap();
 }
 
 #[test]
@@ -100,13 +126,13 @@ fn an_insert_that_missed_a_delete_stays_lost_when_a_later_insert_is_undone() {
 
 #[test]
 fn an_undo_needs_no_history_from_before_its_target_though_nothing_has_been_pruned() {
-    for (key, way) in [(0, "u"), (0, "d"), (0, "di"), (1, "i")] {
-        for later in ["a", "d", "di"] {
+    for (key, way) in [(0, "u"), (0, "d"), (0, "di"), (1, "i"), (3, "u"), (3, "d")] {
+        for (later, writes) in [("a", 20), ("a", 21), ("a", 22), ("a", 23), ("d", 24), ("di", 25)] {
             let mut history = History::with_a_row();
             // History's sample of what the node holds lags by a few writes.
             (0..20).for_each(|_| _ = history.write(0, 2, "a"));
             history.forget_all_writes();
-            (0..20).for_each(|_| _ = history.write(0, 2, "a"));
+            (0..writes).for_each(|_| _ = history.write(0, 2, "a"));
             history.write(0, 3, "i");
             let mistake = history.write(0, key, way);
             history.with(World::gossip);

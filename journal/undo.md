@@ -57,10 +57,23 @@ The model left out these:
 
 `crates/history/tests/undo` is the model's generator and specification, around the real steps, planner, schedule, author and fleet state. It adds crashes, retirements, schema changes, stale samples of what a node held, and undos that hang with their stamp reserved. It has no joins, snapshots or forks of the file.
 
+No history was wrong in 100,000 seeds without force. [Planted bugs](../testing/mutants/bugs/undo.toml) remove 18 rules, one at a time. Chance caught 13, and five need staged histories. One more rule is not shown to be needed here: planning again for an undo that arrives during the first step. The model needed it in one history of about 20,000, so it stays.
+
+## What it costs
+
+`measure_waits_beside_an_undo` ran three times, in the development profile. Three nodes in three regions had 500,000 rows, and shared four cores of a busy machine. A client on each kept replacing rows of that table, and no edit was lost.
+
+| Undo of a delete of | It took | Its node's longest write |
+|---|---|---|
+| 10 rows | 0.50, 0.48, 0.48 s | 235, 233, 232 ms |
+| 500,000 rows | 5.4, 4.4, 5.2 s | 315, 278, 283 ms |
+
+A small undo now costs its node's writes a round trip, which it did not before. For the large one, [the first design](history.md#the-incident-again) made them wait 7 to 8 s, on another machine and under another load.
+
 ## Wrong guesses
 
 - We first had the undo's rows checked against the table's constraints, as its SQL had been. No test could make that fail: a constraint is of one column, and cannot be added later.
-- We expected to need all forced *and* later undos run again. In the sweep, running only the forced ones again is enough, in any order. So repeating an exact undo writes nothing.
+- The model runs every undo again after forced ones. In our sweep, running only the forced ones again is enough, in any order. So repeating an exact undo writes nothing.
 
 ## What is left
 

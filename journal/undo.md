@@ -57,7 +57,7 @@ The model left out these:
 
 `crates/history/tests/undo` is the model's generator and specification, around the real steps, planner, schedule, author and fleet state. It adds crashes, retirements, schema changes, stale samples of what a node held, and undos that hang with their stamp reserved. It has no joins, snapshots or forks of the file.
 
-No history was wrong in 100,000 seeds without force. [Planted bugs](../testing/mutants/bugs/undo.toml) remove 18 rules, one at a time. Chance caught 13, and five need staged histories. One more rule is not shown to be needed here: planning again for an undo that arrives during the first step. The model needed it in one history of about 20,000, so it stays.
+No history was wrong in 100,000 seeds without force, or in 40,000 with it. [Planted bugs](../testing/mutants/bugs/undo.toml) remove 18 rules, one at a time. Random histories catch 13, and staged ones the other five. One more rule is not shown to be needed here: planning again for an undo that arrives during the first step. The model needed it in one history of about 20,000, so it stays.
 
 ## What it costs
 

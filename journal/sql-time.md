@@ -19,6 +19,11 @@ While the machine's clock is within 250 ms of the node's, SQL reads the machine'
 
 A time is proven by peers, or by the newest stamp plus the machine's uptime since. A node's own later stamps prove nothing, since a wrong clock makes them too.
 
+Two false refusals came to light on a second reading:
+
+- **Two nodes that were off for a weekend** refused all writes, if their clocks had drifted over half a second apart. One peer within a minute now rules out a leap.
+- **A machine that woke cut off** refused the time. The kernel counts its sleep, so that now moves the proven time on. Only the protocol's side has a test, since a test cannot suspend its machine. A hypervisor's pause may not be counted, and then still looks like a leap.
+
 SQLite turns a clock that fails into `NULL`, and `expires < NULL` is quietly false. So [one of our edits](sqlite-faults.md) makes that an error.
 
 ## Writes after a boot

@@ -10,6 +10,7 @@ use meshrow_core::ids::{Micros, SECOND};
 use meshrow_core::overlay::ClockWarning;
 use meshrow_core::timeline::{Doubt, Timeline};
 use meshrow_net::Links;
+use rustix::time::{ClockId, clock_gettime};
 
 /// Stands for "never", and keeps sums with an `Instant` from overflowing.
 const FAR: Micros = Micros::MAX >> 16;
@@ -50,6 +51,12 @@ impl Clock {
     pub fn instant(&self, steady: Micros) -> Instant {
         self.started + Duration::from_micros(steady.min(FAR))
     }
+}
+
+/// How long the machine has slept since its boot. A pause between the two readings only lessens it.
+pub(crate) fn slept() -> Micros {
+    let read = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default();
+    read(ClockId::Boottime).saturating_sub(read(ClockId::Monotonic)).as_micros() as Micros
 }
 
 /// Keeps the node's doubt of its clock across restarts, as an empty file in the data directory.

@@ -126,6 +126,11 @@ impl Engine {
         self.node.set_clock(now);
     }
 
+    /// Says that the machine has slept for this long, before any event that follows the sleep.
+    pub fn note_sleep(&mut self, slept: Micros) {
+        self.node.overlay.clocks_mut().note_sleep(slept);
+    }
+
     /// Gives a new engine the doubt that the last one's timeline had. A host must save that before it
     /// carries out any later action.
     pub fn recall_doubt(&mut self, now: Micros, doubt: Doubt) {

@@ -171,6 +171,13 @@ impl Clocks {
         self.prove(self.own);
     }
 
+    /// Takes in that the machine has slept for this long, which the steady clock does not count.
+    pub fn note_sleep(&mut self, slept: Micros) {
+        for offset in self.last_known.iter_mut().chain(self.proven.iter_mut().map(|it| &mut it.0)) {
+            *offset = offset.saturating_add_unsigned(slept);
+        }
+    }
+
     fn prove(&mut self, offset: i64) -> i64 {
         self.proven = Some((offset, SMALL_LEAP));
         (self.has_bearings, self.old_doubt) = (true, Doubt::None);
@@ -230,7 +237,14 @@ impl Clocks {
                 let is_slow = |offset: &i64| offset.saturating_add_unsigned(AGREEMENT) < known;
                 let clocks = self.sorted.iter().copied().chain([self.own]);
                 let best = clocks.filter(|offset| !is_slow(offset)).min().unwrap_or(self.own);
-                let is_believable = best.abs_diff(known) <= JUMP_LIMIT;
+                // Clocks drift apart while they are switched off, and still rule out a leap.
+                if self.sorted.iter().any(|peer| peer.abs_diff(self.own) <= SMALL_LEAP) {
+                    self.prove(best);
+                    self.last_known =
+                        Some(if known.abs_diff(best) > SMALL_LEAP { best } else { known });
+                }
+                let is_believable =
+                    self.last_known.is_some_and(|it| best.abs_diff(it) <= JUMP_LIMIT);
                 self.has_bearings |= is_believable;
                 if is_believable { best } else { known }
             }

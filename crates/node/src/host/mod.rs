@@ -151,7 +151,8 @@ impl Host {
 
     /// Ticks the engine if that is due, and returns when it is due next and until when it rests.
     fn tick(&mut self) -> Option<(Micros, Option<Micros>)> {
-        let (running, now) = (self.running.as_mut()?, self.clock.now());
+        let running = self.running.as_mut()?;
+        let now = running.now();
         running.forget_gone_callers(now.steady);
         if running.engine.deadline() <= now.steady {
             running.engine.tick(now);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meshrow_core::consensus::Refusal;
 use meshrow_core::control::Control;
-use meshrow_core::engine::{Engine, Event, Reached};
+use meshrow_core::engine::{Engine, Event, Now, Reached};
 use meshrow_core::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
 use meshrow_core::timeline::Timeline;
 use meshrow_disk::Run;
@@ -35,6 +35,8 @@ pub(crate) struct Running {
     /// What history and SQL were last told of the time.
     told_time: Option<Timeline>,
     saved_doubt: SavedDoubt,
+    /// The machine's sleep that the engine knows of, or that came before it.
+    slept: Micros,
     next_clock_warning: Micros,
     /// When to look again whether the disk was old, unless that has been logged.
     next_disk_check: Option<Micros>,
@@ -71,6 +73,7 @@ impl Running {
             clock,
             told_time: None,
             saved_doubt,
+            slept: clock::slept(),
             next_clock_warning: 0,
             next_disk_check: Some(0),
             next_sweep: 0,
@@ -139,13 +142,23 @@ impl Running {
         }
     }
 
+    /// The time for the engine, which first learns of any sleep.
+    pub(super) fn now(&mut self) -> Now {
+        let slept = clock::slept().saturating_sub(self.slept);
+        if slept > SECOND {
+            self.slept += slept;
+            self.engine.note_sleep(slept);
+        }
+        self.clock.now()
+    }
+
     pub(super) fn handle(&mut self, event: Event) {
         self.handle_late(event, 0);
     }
 
     /// Handles what happened a while ago.
     pub(super) fn handle_late(&mut self, event: Event, age: Micros) {
-        let now = self.clock.now();
+        let now = self.now();
         self.hops.on_event(&event, age);
         if let Event::Committed(txns) = &event {
             crate::record::decreed(self.engine.fleet_state(), txns);

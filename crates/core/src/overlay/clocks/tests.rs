@@ -181,3 +181,35 @@ fn a_wrong_clock_is_overruled_over_slow_links_and_more_exactly_once_they_are_qui
     assert_eq!(error_after(HOUR, &[(1, 1900), (200, 200)]), 0);
     assert_eq!(error_after(510 * MILLI as i64, &[(240, 240)]), 0);
 }
+
+#[test]
+fn two_nodes_whose_clocks_drifted_apart_while_switched_off_believe_them() {
+    for (drift, doubt) in [(3, Doubt::None), (-3, Doubt::None), (120, Doubt::Lost)] {
+        let mut fleet = Fleet::new(2);
+        fleet.reboot_cut_off(0, 62 * HOUR);
+        fleet.reboot_cut_off(1, 62 * HOUR + drift * SECOND as i64);
+        let doubts = |fleet: &Fleet| [0, 1].map(|at| fleet.nodes[at].clocks.timeline().doubt);
+        fleet.run(5);
+        assert_eq!(doubts(&fleet), [Doubt::Lost; 2]);
+        for is_cut_off in [false, true] {
+            fleet.nodes.iter_mut().for_each(|node| node.is_cut_off = is_cut_off);
+            fleet.run(200);
+            assert_eq!(doubts(&fleet), [doubt; 2], "{drift} s apart");
+            let is_right = fleet.leads().iter().all(|lead| lead.abs_diff(62 * 3600) <= 3);
+            assert_eq!(is_right, doubt == Doubt::None);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_wakes_cut_off_believes_as_much_of_the_leap_as_it_slept() {
+    for (slept, leap, doubt) in [(8, 8, Doubt::None), (72, 72, Doubt::None), (8, 9, Doubt::Leapt)] {
+        let mut fleet = Fleet::new(3);
+        let node = &mut fleet.nodes[0];
+        (node.is_cut_off, node.skew) = (true, leap * HOUR);
+        node.clocks.note_sleep((slept * HOUR) as Micros);
+        fleet.run(5);
+        assert_eq!(fleet.nodes[0].clocks.timeline().doubt, doubt, "{slept} hours");
+        assert_eq!(fleet.leads()[0], leap * 3600);
+    }
+}

@@ -15,7 +15,7 @@ use super::relations::Relations;
 use super::trace::{Mention, Operation, Trace};
 use crate::lexer::{Kind, Token, render, tokenize};
 use crate::syntax::Tokens;
-use crate::{Affinity, Catalog, Table};
+use crate::{Affinity, Catalog, Column, Table};
 
 /// What passes one of its operands on, or looks only at whether it is there.
 const PASSES: &str = "coalesce collate first_value ifnull iif lag last_value lead likelihood likely \
@@ -208,10 +208,7 @@ impl<'s> Survey<'s> {
         if let Nature::Typed(kind) = value.nature {
             return Some(if kind == Type::Bool { Class::NUMBER } else { Class::TEXT });
         }
-        let at = (value.site.end as usize).checked_sub(1)?;
-        let Mention::Column { relation, .. } = self.trace.mentions.get(&at)? else { return None };
-        let table = (self.tables)(*relation)?;
-        let column = table.column(&self.word(at))?;
+        let (table, column) = self.column(id)?;
         let is_integer = column.declared_type.to_ascii_uppercase().contains("INT");
         // Whatever text a column of numbers holds is not a number's.
         Some(match table.affinity(column) {
@@ -220,6 +217,14 @@ impl<'s> Survey<'s> {
             Affinity::Numeric | Affinity::Real => Class::NUMBER,
             Affinity::None => Class::ANY,
         })
+    }
+
+    /// The table's column whose name ends this value.
+    pub(super) fn column(&self, id: Id) -> Option<(&Table, &Column)> {
+        let at = (self.reader.flow.values[id].site.end as usize).checked_sub(1)?;
+        let Mention::Column { relation, .. } = self.trace.mentions.get(&at)? else { return None };
+        let table = (self.tables)(*relation)?;
+        Some((table, table.column(&self.word(at))?))
     }
 
     fn of_operation(&self, word: &str, result: Id) -> Class {

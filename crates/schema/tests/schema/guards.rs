@@ -337,6 +337,21 @@ fn the_oldest_sqlite_never_takes_the_text_inf_for_zero() {
 }
 
 #[test]
+#[ignore = "needs the sqlite3 program, in the oldest version that the manual names"]
+fn a_view_that_repeats_indexed_arithmetic_is_open_to_the_oldest_sqlite_until_a_row_holds_inf() {
+    for value in ["weight * port", "port / 60 + 1", "coalesce(port, 0) - weight"] {
+        let file = services();
+        file.migrate(&format!("CREATE INDEX by_value ON s ({value})"));
+        file.migrate(&format!("CREATE VIEW v AS SELECT k, {value} AS g FROM s"));
+        assert!(file.program_agrees_on("g", "v"), "{value}");
+        let plan = file.node.rows("EXPLAIN QUERY PLAN SELECT k FROM v WHERE g = 1").concat();
+        assert!(plan.contains("by_value (<expr>=?)"), "{plan}");
+        file.node.run("UPDATE s SET port = 'inf' WHERE k = 2");
+        assert_eq!(file.differences("g", "v", &["k = 2".into()]), "", "{value}");
+    }
+}
+
+#[test]
 fn an_added_columns_default_does_not_read_the_text_inf_as_a_number() {
     let (file, add) = (services(), "ALTER TABLE s ADD most REAL DEFAULT (CAST('Inf' AS REAL))");
     let refusal = file.node.migrate(add).unwrap_err().to_string();

@@ -2,13 +2,13 @@
 //!
 //! No affinity converts that text. So comparisons need no guard, but a column of numbers may hold it.
 
-use super::{ANY_OLDER, Guard};
-use crate::Affinity;
+use super::{ANY_OLDER, FAIL, Guard};
 use crate::defaults::says_inf;
-use crate::lexer::Kind;
+use crate::lexer::{Kind, outermost};
 use crate::normalise::flow::{Id, Nature, Role};
 use crate::normalise::portable::{ARITHMETIC, Class, is_among};
 use crate::normalise::trace::Operation;
+use crate::{Affinity, quote};
 
 impl Guard<'_, '_> {
     /// Guards one operator or function.
@@ -29,7 +29,11 @@ impl Guard<'_, '_> {
                 self.fail_if(self.site(value), &self.infinities(operands)?)
             }
             (word, _) if word == "round" || is_among(word, ARITHMETIC) => {
-                self.fail_if(self.site(*result), &self.infinities(operands)?)
+                let site = self.site(*result);
+                if survey.result.is_none() && self.check_free(site.clone()).is_none() {
+                    return operands.iter().try_for_each(|&id| self.scan_for_inf(id));
+                }
+                self.fail_if(site, &self.infinities(operands)?)
             }
             _ => Some(()),
         }
@@ -41,18 +45,39 @@ impl Guard<'_, '_> {
         self.fail_beside(self.site(value), &format!("{ANY_OLDER} AND {test}"))
     }
 
+    /// Guards a value without touching its expression, which an index may serve.
+    fn scan_for_inf(&mut self, id: Id) -> Option<()> {
+        let (survey, flow) = (self.survey, &self.survey.reader.flow);
+        if flow.values[id].has_parts() {
+            return flow.parts(id).try_for_each(|part| self.scan_for_inf(part));
+        }
+        if self.may_be_inf(id) {
+            let (table, column) =
+                survey.column(id).filter(|_| flow.values[id].role == Role::Name)?;
+            let (table, test) = (quote(&table.name), is_inf(quote(&column.name)));
+            self.scans.insert(format!("EXISTS (SELECT 1 FROM {table} WHERE {test})"));
+        }
+        Some(())
+    }
+
+    /// Makes an older SQLite run those scans before the view's query.
+    pub(super) fn run_scans(&mut self) -> Option<()> {
+        if self.scans.is_empty() {
+            return Some(());
+        }
+        let tokens = self.survey.reader.tokens;
+        let start = outermost(tokens).find(|(_, it)| it.is("AS"))?.0 + 1;
+        let found = Vec::from_iter(std::mem::take(&mut self.scans)).join(" OR ");
+        let end = format!(") WHERE CASE WHEN {ANY_OLDER} AND ({found}) THEN {FAIL} ELSE 1 END");
+        self.wrap(start..tokens.len(), "SELECT * FROM (".into(), &end)
+    }
+
     /// For each of these values that could be that text, whether it is.
     fn infinities(&self, values: &[Id]) -> Option<Vec<String>> {
-        let test = |value| {
-            format!(
-                "typeof({value}) IN ('text', 'blob') \
-                 AND ltrim({value}, char(9, 10, 11, 12, 13) || ' +-') GLOB '[Ii][Nn][Ff]'"
-            )
-        };
         values
             .iter()
             .filter(|&&id| self.may_be_inf(id))
-            .map(|&id| self.copy(id).map(test))
+            .map(|&id| self.copy(id).map(is_inf))
             .collect()
     }
 
@@ -68,4 +93,11 @@ impl Guard<'_, '_> {
             _ => survey.classes[id].converted(Affinity::Numeric).is_some(),
         }
     }
+}
+
+fn is_inf(value: String) -> String {
+    format!(
+        "typeof({value}) IN ('text', 'blob') \
+         AND ltrim({value}, char(9, 10, 11, 12, 13) || ' +-') GLOB '[Ii][Nn][Ff]'"
+    )
 }

@@ -142,6 +142,8 @@ struct Guard<'g, 's> {
     /// What goes before and after some tokens, the innermost first.
     wraps: Vec<(Range<usize>, String, String)>,
     bytes: usize,
+    /// Tests of whole tables, for the expressions that can have no guard around them.
+    scans: BTreeSet<String>,
     /// The guards are for [`on_trial`]. They cannot look at what the older version has computed, nor mend it.
     is_trial: bool,
     format: Guarding,
@@ -149,7 +151,7 @@ struct Guard<'g, 's> {
 
 impl<'g, 's> Guard<'g, 's> {
     fn new(survey: &'g Survey<'s>, failure: &'static str) -> Self {
-        let (indexes, collates, wraps, bytes, is_trial) = Default::default();
+        let (indexes, collates, wraps, bytes, scans, is_trial) = Default::default();
         Self {
             survey,
             failure,
@@ -157,6 +159,7 @@ impl<'g, 's> Guard<'g, 's> {
             collates,
             wraps,
             bytes,
+            scans,
             is_trial,
             format: Guarding::Format6,
         }
@@ -216,6 +219,7 @@ impl<'g, 's> Guard<'g, 's> {
         }
         if self.format >= Guarding::Format6 {
             survey.trace.conditions.values().try_for_each(|&id| self.condition(id))?;
+            self.run_scans()?;
         }
         if let Some((id, affinity)) = survey.result {
             let tests = self.conversions(&[id], affinity)?;

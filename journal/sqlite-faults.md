@@ -44,7 +44,7 @@ We ran the parts of 3.55.0's own suite that cover queries on the edited source, 
 | `6983525cf6`, `68e375825d` | JSON becomes a string, from an index or beside a window | `subtype-from-index`, `subtype-beside-window`. Through a subquery it may still be either, as in every SQLite |
 | `e1ad308b34` | `jsonb()` gives two results for one text | `cached-jsonb` |
 | `1be711c5ad` | `json_each()` reads freed memory | `argument-of-json-each` |
-| `eb562fa8a7`, `38a4bb5154`, `31a332e001` | Odd arguments of dates, and exponents of 15 digits | `weekday-with-exponent`, `time-without-date`, `long-exponent` |
+| `eb562fa8a7`, `38a4bb5154`, `31a332e001` | Odd arguments of dates, and exponents of 15 digits | `weekday-with-exponent`, `time-without-date`, `long-exponent`. `stored-dates` keeps the first two out of indexes and generated columns |
 | `9c488afe63` | `printf()` rounds twice, so a near tie can go up | **Left.** See below |
 | `0b2dd115a6`, `a1b17323b4` | `json_valid(x, 8)` passes a hand-made blob with a broken escape | **Left.** See below |
 | `0afe1dadf8`, `f60106aeb0`, `7113a0429a`, `7dbbf7021b` | Skipped rows, and lost types | They need `ANALYZE` or `CREATE TABLE AS`. Staged, and right |
@@ -56,6 +56,17 @@ We ran the parts of 3.55.0's own suite that cover queries on the edited source, 
 | The rest | Damaged files, UTF-16, failed allocations, the C interface, speed | By their messages only |
 
 **Why two are left.** We edited both, and took the edits out. Each changes a pure function for values that a stored index may already hold, so the node would look for an entry that is not there. Three tests of poisoned rows showed that for `json_valid`. The first would also part the node from readers that have 3.55.0.
+
+## A second reading
+
+A reader who had written none of this ran about 35,000 random queries on the edited and the unedited source, with SQLite's assertions on. Joins, `IN`, compounds and frames gave the same rows, and nothing crashed. Four things were wrong.
+
+- **Three edits changed pure functions after all.** An index that 0.5.0 had built on `date(at, 'start of day')` no longer found its rows. The dates in a schema now keep their old values. [What is left](bugs/sqlite_functions_keep_old_answers.md) is listed.
+- **JSON beside a window** still became a string if it came from `json_each()`, or from `max()` of a virtual column.
+- **That edit lost a collation,** since a `CASE` has none. So `json_array(nullif(name, 'A'))` of a virtual `NOCASE` column became wrong.
+- **The guard for `Inf` closed ordinary views** to older readers, such as `price * qty` with an index on it. A guard around that expression would cost the node its index. The older reader now first scans those columns for the text, which costs it one pass of the table for each query. The node skips that.
+
+Ten of our cases were close to the tests in those commits but for their names. They now ask other queries, and each still goes wrong on the unedited source.
 
 ## Costs
 

@@ -28,7 +28,8 @@ impl Consensus {
         }
     }
 
-    /// Takes what a voter's moved disk says. No other voter recovers its votes from that.
+    /// Takes what a member's moved disk says. Only a sole voter that has stayed recovers its votes from
+    /// that: it may have nobody else to ask, and the move needs its decree.
     pub fn on_message_of_moved(
         &mut self,
         now: Micros,
@@ -41,6 +42,9 @@ impl Consensus {
         {
             self.out.large_proposal.on_answer(voter, answer, &mut self.out.rng);
             self.note_moved(voter, &message);
+            if fleet_state.voters() == [self.out.me] && !fleet_state.has_moved(self.out.me) {
+                self.voter.on_answer(voter, answer);
+            }
         }
         self.tick(now, fleet_state);
     }

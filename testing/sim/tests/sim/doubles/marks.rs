@@ -127,21 +127,23 @@ fn a_restarted_node_that_waits_for_voters_counts_no_clone_without_a_mark() {
     });
 }
 
-/// The voter needs the other to recover its votes, and the other needs a decree before it may answer it.
+/// The voter needs the other to recover its votes, and the other needs a decree to move.
 #[test]
-#[should_panic(expected = "they wait for each other")]
-fn known_issue_a_sole_voter_restarts_as_its_only_other_member_moves() {
-    crate::stage::play(1, |world| {
-        let second = world.add_host();
-        world.boot(second);
-        world
-            .just_until(|world| world.disk(0).fleet_state.has_started(world.disk(second).member))?;
-        world.kill(0);
-        world.reboot(second);
-        let moved = world.relocate(second);
-        [0, moved].into_iter().for_each(|host| world.boot(host));
-        world.run(40 * SECOND)?;
-        assert!(world.answers(moved), "they wait for each other");
-        Ok(())
-    });
+fn a_sole_voter_that_restarts_or_boots_lets_its_only_other_member_move() {
+    for its_fate in [World::kill, World::reboot] {
+        crate::stage::play(1, |world| {
+            let second = world.add_host();
+            world.boot(second);
+            world.just_until(|world| {
+                world.disk(0).fleet_state.has_started(world.disk(second).member)
+            })?;
+            its_fate(world, 0);
+            world.reboot(second);
+            let moved = world.relocate(second);
+            [0, moved].into_iter().for_each(|host| world.boot(host));
+            world.run(40 * SECOND)?;
+            assert!(world.answers(moved), "they wait for each other");
+            world.must_change_schema(moved)
+        });
+    }
 }

@@ -52,6 +52,15 @@ impl World {
             }
             let mut floor = then.get(&theirs.past.lineage)?.clone();
             self.history.drop_sealed_off(&mut floor, fleet_state.latest_digest());
+            // A disk that is starting may be an image, so nobody takes the rest of an ended origin on
+            // its word. Whatever a node that answers holds of that is still owed.
+            let is_starting = self.state(*peer).is_some_and(|it| it != State::Ready);
+            let ended = floor.iter_mut().filter(|it| is_starting && fleet_state.is_ended(*it.0));
+            for (origin, count) in ended {
+                let answering = self.living().into_iter().filter(|it| self.answers(*it));
+                let shown = answering.filter_map(|it| self.held(it).get(origin).copied()).max();
+                *count = shown.unwrap_or(0).min(*count);
+            }
             Some(format!("against n{peer} {}", lacking(&held, &floor)?))
         };
         let voters =

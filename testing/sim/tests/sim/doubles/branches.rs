@@ -405,7 +405,8 @@ fn known_issue_most_voters_on_images_lose_their_seats_if_one_has_kept_its_mark()
 #[test]
 fn images_that_keep_their_seats_strand_their_writes_revive_no_row_and_decide_again() {
     for (size, restored) in [(3, 2), (4, 3), (5, 3), (5, 4)] {
-        play_with(size, &hasty_boots(), |world| {
+        let settings = if 2 * (restored - 1) >= size { boots() } else { hasty_boots() };
+        play_with(size, &settings, |world| {
             world.commit(0, Upsert(1, 7))?;
             world.run(30 * SECOND)?;
             let (images, sound) = (images_of(world, &Vec::from_iter(0..restored)), size - 1);
@@ -645,10 +646,11 @@ fn known_issue_images_of_all_the_first_voters_bring_a_deleted_row_back() {
         assert_eq!(world.holders(7), []);
         let cut = world.isolate(&[0, 1, 2]);
         boot_from(world, images)?;
-        world.commit(0, Upsert(1, 8))?;
-        world.network.heal(cut);
-        // They seal that write by themselves, and the simulator stops at that fork.
-        let outcome = world.run(30 * SECOND);
+        // They go on by themselves, and the simulator stops at the first sign of that fork.
+        let outcome = world.commit(0, Upsert(1, 8)).and_then(|_| {
+            world.network.heal(cut);
+            world.run(30 * SECOND)
+        });
         let shows_it = world.holders(7).into_iter().any(|host| world.answers(host));
         assert!(!shows_it, "the deleted row is back: {outcome:?}");
         outcome

@@ -64,8 +64,8 @@ The first 1,000 new seeds had two failures, both inside the model:
 
 | Seed | Cause | Outcome |
 |---|---|---|
-| 7160000046 | A moved voter's successor answered without two writes of a retired member, which only a voter that was still starting held. The gate leaves those for later on purpose, since that voter may be waiting for this one | The check for new members lacks the exception that the check after a boot has. It is unchanged |
-| 9160000013 | [A sole voter and its only other member wait for each other](bugs/sole_voter_waits_for_moved_member.md). 0.5.0 fails it too | Open |
+| 7160000046 | A moved voter's successor answered without two writes that a member had made after its retirement. Only a voter that was still starting held them, and the successor had never shown them | The check was wrong. It now excuses only the rest of an ended origin, if its holder is starting and no node that answers has it. The same gap after a boot [was a bug](bugs/image_skips_a_retired_members_last_writes.md) |
+| 9160000013 | [A sole voter and its only other member wait for each other](bugs/sole_voter_waits_for_moved_member.md). 0.5.0 fails it too | Fixed |
 
 With every change in, 6,000 more ran, of which 4,500 stage images, clones or moves. All 3,840 inside the model passed. Three of the 2,160 beyond it failed, and none revived a row:
 

@@ -142,6 +142,16 @@ impl Inbox {
         self.admitted.is_ended(origin) || head.is_some_and(|txn| self.admitted.is_frozen(txn))
     }
 
+    /// Whether an origin is a retired member's, even if only its waiting first transaction shows that.
+    pub fn is_retired(&self, origin: OriginId) -> bool {
+        let head = self.queues.get(&origin).and_then(Queue::head);
+        let member = match head.and_then(|txn| txn.control()) {
+            Some(Control::Start { member, .. }) => Some(*member),
+            _ => self.admitted.origins().get(&origin).map(|it| it.member),
+        };
+        member.is_some_and(|it| self.admitted.is_retired(it))
+    }
+
     /// How many transactions the writer was given and has yet to commit.
     pub fn count_with_writer(&self) -> usize {
         self.with_writer.len()

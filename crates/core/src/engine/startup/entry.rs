@@ -153,7 +153,10 @@ impl Starter<'_> {
 
     /// The state of a run whose start is synced.
     fn await_vouchers(&mut self) -> State {
-        if self.startup.gate.take().is_some() {
+        if let Some(gate) = self.startup.gate.take() {
+            if self.startup.is_member {
+                self.startup.vouchers.owed = gate.held_of_retired(&self.node.durable, self.inbox);
+            }
             self.consensus.save_trust(self.node.trust);
             self.announce_start();
         }
@@ -161,7 +164,9 @@ impl Starter<'_> {
         if self.node.is_ready() {
             return State::Ready;
         }
-        match self.lack_of_vouchers() {
+        let ahead = self.voters_ahead().into_iter().map(|it| it.1.member_info.name.clone());
+        let ahead = Some(Vec::from_iter(ahead)).filter(|it| !it.is_empty());
+        match self.lack_of_vouchers().or(ahead.map(Obstacle::Unvouched)) {
             // Otherwise a restart would not carry on as it was.
             None if self.consensus.is_saved() => return State::Ready,
             None => {}

@@ -212,6 +212,16 @@ impl Gate {
         self.targets.values().any(|it| it.member == member && it.has_booted == Some(false))
     }
 
+    /// What voters held of retired members' origins, beyond this disk. One that has moved is left out, since
+    /// it reports only after a decree, which may need this node.
+    pub fn held_of_retired(&self, held: &FleetState, inbox: &Inbox) -> Vec<(OriginId, u64)> {
+        let at_home = self.targets.iter().filter(|(at, it)| {
+            held.voters().contains(&it.member) && held.is_home_of(it.member, **at)
+        });
+        let goals = at_home.flat_map(|(_, it)| it.goal.held.iter().copied());
+        goals.filter(|it| held.version(it.0) < it.1 && inbox.is_retired(it.0)).collect()
+    }
+
     pub fn is_running(&self, member: MemberId) -> bool {
         self.running().any(|(_, target)| target.member == member)
     }

@@ -40,6 +40,9 @@ pub struct Vouchers {
     turn: usize,
     /// No seal can go further on this run's word. It is set once the node serves.
     sealable: Option<Micros>,
+    /// What voters held of retired members' origins, which the gate leaves for later.
+    pub owed: Vec<(OriginId, u64)>,
+    has_reported: bool,
 }
 
 impl Vouchers {
@@ -146,6 +149,25 @@ impl Starter<'_> {
             .then(|| Obstacle::Unvouched(self.silent(self.other_voters())))
     }
 
+    /// The voters that may hold a retired member's last writes, which this disk may have shown. Those come
+    /// only with a holder's report. If some never do, it goes by the voters that it is level with.
+    pub(super) fn voters_ahead(&self) -> Group<'_> {
+        let (held, Vouchers { owed, takers, .. }) = (&self.node.durable, &self.startup.vouchers);
+        let is_lacked = |origin| {
+            !held.is_closed(origin)
+                && owed.iter().any(|it| it.0 == origin && held.version(origin) < it.1)
+        };
+        if self.node.trust.is_vouched() || !owed.iter().any(|it| is_lacked(it.0)) {
+            return Vec::new();
+        }
+        let is_level = |its: &VersionVector| its.is_reached_by(held, |origin| !is_lacked(origin));
+        let (level, ahead): (Group, Group) =
+            self.other_voters().into_iter().partition(|it| takers.get(&it.0).is_some_and(is_level));
+        let seats = held.voters().len();
+        let doubted = usize::from(!held.voters().contains(&self.node.member));
+        if seats + doubted >= level.len() + majority(seats) { ahead } else { Vec::new() }
+    }
+
     /// The start is synced, so only a word that covers it counts from now on.
     pub(super) fn announce_start(&mut self) {
         let proven = std::mem::take(&mut self.startup.vouchers.proven);
@@ -172,11 +194,14 @@ impl Starter<'_> {
             self.node.durable.voters() == [self.node.member] && self.consensus.recovered();
         let earned = if decides_alone { DiskTrust::Proven } else { self.earned_trust() };
         if earned.is_vouched() && !self.node.clone_detector.has_refusers() {
-            if !self.node.trust.is_vouched() {
+            let has_reported = std::mem::replace(&mut self.startup.vouchers.has_reported, true);
+            if !self.node.trust.is_vouched() && !has_reported {
                 // With this, others can take the run even while its vouchers are down.
                 self.node.out.act(Action::Author(Control::Report(self.node.durable.report())));
             }
-            self.set_trust(earned);
+            if self.voters_ahead().is_empty() {
+                self.set_trust(earned);
+            }
         }
     }
 
@@ -219,7 +244,8 @@ impl Starter<'_> {
         self.ask_if_proven(in_turn.chain(near).chain(running).collect());
         if self.startup.gate.is_none() {
             let unheard = self.other_voters().into_iter().filter(|it| !self.has_heard(it.0));
-            for voter in unheard.map(|it| it.1.member_info.address).collect::<Vec<_>>() {
+            let asked = unheard.chain(self.voters_ahead()).map(|it| it.1.member_info.address);
+            for voter in asked.collect::<BTreeSet<_>>() {
                 self.node.send_summary(voter, Some(Purpose::Exchange), None);
             }
         }

@@ -292,3 +292,30 @@ fn a_fleet_serves_after_a_power_cut_once_a_majority_of_its_voters_and_one_more_a
         }
     }
 }
+
+/// Once it knows of the retirement, it takes that member's writes only after a report, and no voter that
+/// holds them has written one. It hears of the retirement first, from n3.
+#[test]
+fn an_image_that_boots_with_the_fleet_has_the_last_writes_of_a_member_that_was_just_retired() {
+    for retirer in [0, 3] {
+        play(6, |world| {
+            let (image, leaver) = (world.disk(4).clone(), world.disk(5).member);
+            let cut = world.isolate(&[3]);
+            world.commit(5, Delete(1, 7))?;
+            world.run(SECOND / 10)?;
+            assert_eq!(world.holders(7), [3]);
+            world.destroy(5);
+            world.network.heal(cut);
+            world.retire(retirer, leaver);
+            world.just_until(|world| world.disk(3).fleet_state.is_retired(leaver))?;
+            (0..5).for_each(|host| world.reboot(host));
+            world.restore(4, image, Restore::Undetected);
+            (3..5).for_each(|host| world.boot(host));
+            world.run(5 * SECOND)?;
+            (0..3).for_each(|host| world.boot(host));
+            world.just_until(|world| world.answers(4))?;
+            assert!(!world.holders(7).contains(&4), "it shows a deleted row");
+            Ok(())
+        });
+    }
+}

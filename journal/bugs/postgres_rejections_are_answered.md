@@ -24,8 +24,19 @@
 
 **That fix refused too much.** A model compared it with both PostgreSQL and 0.5.0. It refused `EXISTS (SELECT 1 / 0 …)`, a constant that a parameter spares, and indexes such as `WHERE id % 2 = 0` and `WHERE n > 0.5`. Answering whatever is in doubt would have brought the first bug back. So a statement in doubt is now translated again, with the planner's simplifications ([`planning.rs`](../../crates/pg/src/translate/planning.rs)). Working out each condition's planned value in one pass was not built: its text doubles at each `AND`, and every statement would pay.
 
-**Cost.** Preparing a statement with such a constant runs one more small query. If the constant fails, the statement is translated again for each set of parameters. A write to a table with an index on arithmetic computes that once more.
+**What still slipped through.** A model read that fix, and these now fail as they should:
 
-**What may remain.** No design removes this kind, so keep comparing. A bound parameter that is too long for its column fails only if a row gets it, as under PostgreSQL's generic plans. So does arithmetic on a subquery's constant column. A new index is not checked against the rows that exist, nor is a negative length in its `substr`. An array that is built from a `varchar[]`'s elements counts as a `text[]`, so comparing the two needs a cast.
+| Case | Fix |
+|---|---|
+| `1 / a`, where `a` is a subquery's constant 0 | A statement with such a column is planned as it is prepared, and at each run if it also has arithmetic and parameters |
+| A new index over a row that overflows | `CREATE INDEX` first runs the writes' check on the stored rows |
+| A negative length for `substr` in an index | Checked as arithmetic is. A constant negative length is refused |
+| A left-out row of a table named `excluded` | The table hid that row, and now gets an alias |
+
+Two refusals ended too. An outer join can be locked if a plain comparison in `WHERE` needs its nullable side. A row that `DO NOTHING` leaves out need only be computable, since nobody sees its generated values.
+
+**Cost.** Preparing a statement with such a constant runs one more small query. If the constant fails, the statement is translated again for each set of parameters. A write to a table with an index on arithmetic computes that once more, and creating the index reads the table once more.
+
+**What may remain.** No design removes this kind, so keep comparing. A bound parameter that is too long for its column fails only if a row gets it, as under PostgreSQL's generic plans. So does arithmetic on a constant column of a view or of `VALUES`: planning every query of a view would translate each twice. A new index is not checked against rows that reach its node later. An array that is built from a `varchar[]`'s elements counts as a `text[]`, so comparing the two needs a cast.
 
 **Tests.** The module `rejections`, in the PostgreSQL suite.

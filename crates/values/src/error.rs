@@ -10,11 +10,13 @@ pub(crate) const TOO_LONG: &str = "22001";
 pub(crate) const OUT_OF_RANGE: &str = "22003";
 pub(crate) const BAD_TIME: &str = "22007";
 pub(crate) const TIME_OUT_OF_RANGE: &str = "22008";
+pub(crate) const BAD_LENGTH: &str = "22011";
 pub(crate) const DIVISION_BY_ZERO: &str = "22012";
 pub(crate) const BAD_ARGUMENT: &str = "22023";
 pub(crate) const BAD_TEXT: &str = "22P02";
 pub(crate) const MISMATCH: &str = "42804";
-const STATES: [&str; 10] = [
+const STATES: [&str; 11] = [
+    BAD_LENGTH,
     TOO_LONG,
     UNSUPPORTED,
     MANY_ROWS,

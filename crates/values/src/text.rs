@@ -1,6 +1,6 @@
 //! The text functions in which PostgreSQL differs from SQLite.
 
-use crate::error::BAD_ARGUMENT;
+use crate::error::{BAD_ARGUMENT, BAD_LENGTH};
 use crate::{Error, Result};
 
 /// The pattern with which SQLite's `GLOB`, which heeds case, does the work of PostgreSQL's `LIKE`.
@@ -38,7 +38,7 @@ pub(crate) fn upper(text: &str) -> String {
 /// Positions count from 1, and those before it hold nothing.
 pub(crate) fn substring(text: &str, start: i64, length: i64) -> Result<String> {
     if length < 0 {
-        return Err(Error::new(BAD_ARGUMENT, "negative substring length not allowed"));
+        return Err(Error::new(BAD_LENGTH, "negative substring length not allowed"));
     }
     let taken = start.saturating_add(length).saturating_sub(start.max(1)).max(0);
     Ok(text.chars().skip(start.max(1) as usize - 1).take(taken as usize).collect())

@@ -59,6 +59,7 @@ const PLANNED: Cases = &[
 
 /// PostgreSQL computes the failing constant, and the node cannot be sure of that.
 const DOUBTFUL: Cases = &[
+    ("SELECT CASE WHEN id = 9 THEN 1 / a END FROM t, (SELECT 1 - 1 AS a) q", "22012"),
     ("SELECT * FROM (SELECT 1 / 0) q WHERE false", "22012"),
     ("SELECT EXISTS (SELECT FROM t WHERE id = 9 AND f = 1 / 0)", "22012"),
     ("SELECT EXISTS (SELECT 1 / 0 FROM t WHERE id = 9 OFFSET 1)", "22012"),
@@ -91,6 +92,7 @@ const REFUSED: Cases = &[
     ("SELECT date '2027-01-05' + 2147483647 WHERE false", "22008"),
     ("CREATE INDEX i ON t ((10 / id)); INSERT INTO t (id) VALUES (0)", "22012"),
     ("CREATE INDEX i ON t ((word::int))", "22P02"),
+    ("CREATE INDEX i ON t (substr(word, 1, -1))", "22011"),
 ];
 
 const ARRAYS: Cases = &[
@@ -121,6 +123,143 @@ const LEFT_OUT: Cases = &[
         "2",
     ),
 ];
+
+const CONSTANT_COLUMNS: Cases = &[
+    ("SELECT 1 / a FROM (SELECT 0 AS a) q WHERE false", "22012"),
+    ("WITH q AS (SELECT 0 AS a) SELECT 1 / a FROM q, t WHERE id = 9", "22012"),
+    ("UPDATE t SET f = a + 1 FROM (SELECT 2147483647 AS a) q WHERE id = 9", "22003"),
+    (
+        "SELECT CASE WHEN a = 0 THEN 0 ELSE 1 / a END, id / nullif(a, 0) IS NULL FROM t, (SELECT 0 AS a) q",
+        "0|t",
+    ),
+    ("SELECT id FROM t, (SELECT 0 AS a) q WHERE a = 0 OR 1 / a > 0", "1"),
+    (
+        "SELECT CASE a WHEN 0 THEN 0 ELSE 1 / a END, coalesce(a, 1 / a) FROM (SELECT 0 AS a) q",
+        "0|0",
+    ),
+    ("SELECT CASE WHEN a IN (0, 1) THEN 0 ELSE 1 / a END FROM (SELECT 0 AS a) q", "0"),
+    ("SELECT CASE WHEN s <> '' THEN s::int ELSE 0 END FROM (SELECT '' AS s) q", "0"),
+    ("SELECT id FROM t, (SELECT '' AS s) q WHERE s = '' OR id = s::int", "1"),
+    ("SELECT id FROM t, (SELECT '' AS s) q WHERE s = '' OR now() > s::date", "1"),
+    ("SELECT count(*) FROM (SELECT 1 / a AS b FROM (SELECT 0 AS a) q) r", "1"),
+    (
+        "WITH RECURSIVE r (a) AS (SELECT 0 UNION ALL SELECT a + 1 FROM r WHERE a < 1) SELECT 1 / a FROM r WHERE a > 0",
+        "1",
+    ),
+    ("SELECT 1 / a FROM (SELECT 0 AS a LIMIT 1) q WHERE false", ""),
+    ("SELECT 1 / a FROM (SELECT 0 AS a UNION SELECT 1) q WHERE a > 0", "1"),
+    ("SELECT 1 / a IS NULL FROM t LEFT JOIN (SELECT 1 - 1 AS a) q ON id = 9", "t"),
+    ("WITH q AS (SELECT 0 AS a) SELECT 1 / q.a FROM q, q r WHERE false", ""),
+    ("WITH q AS MATERIALIZED (SELECT 0 AS a) SELECT 1 / a FROM q WHERE false", ""),
+];
+
+const NEW_INDEXES: Cases = &[
+    ("UPDATE g SET c = 50000; CREATE INDEX i ON g ((c * c))", "22003"),
+    ("CREATE INDEX i ON public.g (k) WHERE n + 2147483647 > 0", "22003"),
+    ("CREATE INDEX i ON g ((n + 2147483647)) WHERE n < 0; SELECT k FROM g", "1"),
+    ("CREATE INDEX i ON g (n); CREATE INDEX IF NOT EXISTS i ON g ((n + 2147483647))", ""),
+    ("CREATE TABLE s (k int PRIMARY KEY); CREATE INDEX i ON s ((k + 1)); SELECT k FROM s", ""),
+];
+
+const INDEXED_CALLS: Cases = &[
+    ("CREATE INDEX i ON g (substr('abc', 1, c)); UPDATE g SET c = 0; SELECT c FROM g", "0"),
+    ("CREATE INDEX i ON g (substr('abc', 1, n)); UPDATE g SET n = -1", "22011"),
+    ("UPDATE g SET n = -1; CREATE INDEX i ON g (substr('abc', 1, n))", "22011"),
+    ("CREATE INDEX i ON t (substr(word, 1, 2)); UPDATE t SET word = '' RETURNING id", "1"),
+];
+
+const EXCLUDED: &str = "CREATE TABLE excluded (
+    k int PRIMARY KEY, n int, m int GENERATED ALWAYS AS (n * 2) STORED);
+    INSERT INTO excluded VALUES (1, 1)";
+
+const NAMED_EXCLUDED: Cases = &[
+    ("INSERT INTO excluded VALUES (1, 2000000000) ON CONFLICT DO NOTHING", "22003"),
+    ("INSERT INTO excluded VALUES (2, 2000000000) ON CONFLICT DO NOTHING", "22003"),
+    (
+        "INSERT INTO excluded VALUES (1, 5), (2, 6) ON CONFLICT (k) DO NOTHING RETURNING k, m",
+        "2|12",
+    ),
+];
+
+const SPACED: &str = "CREATE TABLE spaced (
+    k int PRIMARY KEY, a text, b varchar(3) GENERATED ALWAYS AS (a) STORED);
+    INSERT INTO spaced VALUES (1, 'a')";
+
+const UNSEEN: Cases = &[
+    ("INSERT INTO spaced VALUES (1, 'abc  ') ON CONFLICT DO NOTHING; SELECT b FROM spaced", "a"),
+    ("INSERT INTO spaced VALUES (1, 'abcd') ON CONFLICT DO NOTHING", "22001"),
+];
+
+const LOCKED: Cases = &[
+    ("SELECT id FROM t LEFT JOIN p ON n > id WHERE b > 0 FOR UPDATE", "1"),
+    (
+        "SELECT id FROM t LEFT JOIN p ON n > id WHERE id = 1 AND (p.a = 'x' OR n IS NOT NULL) FOR SHARE OF p",
+        "1",
+    ),
+    ("SELECT id FROM t LEFT JOIN p ON n > id WHERE b > 0 OR id = 1 FOR UPDATE", "0A000"),
+    ("SELECT id FROM t LEFT JOIN p ON n > id WHERE b IS NULL FOR UPDATE", "0A000"),
+    ("SELECT id FROM t FULL JOIN p ON n = id WHERE b > 0 FOR UPDATE", "0A000"),
+];
+
+/// The node answers these.
+const MISSED: Cases = &[
+    ("CREATE VIEW w AS SELECT 0 AS a; SELECT 1 / a FROM w WHERE false", "22012"),
+    ("SELECT 1 / a FROM (VALUES (0)) q (a) WHERE false", "22012"),
+];
+
+#[test]
+fn bad_arithmetic_on_a_subquerys_constant_column_fails_though_no_row_needs_it() {
+    check(&mut start().1, CONSTANT_COLUMNS);
+}
+
+#[test]
+#[should_panic(expected = "each was answered")]
+fn known_issue_that_a_constant_column_of_a_view_or_of_values_fails_only_for_a_row() {
+    let (_cluster, mut client) = start();
+    let is_answered = |(sql, _): &(&str, &str)| client.simple(sql).is_ok();
+    assert!(!MISSED.iter().all(is_answered), "each was answered");
+}
+
+#[test]
+fn a_new_index_fails_if_a_stored_row_overflows() {
+    let (_cluster, mut client) = start();
+    client.simple(GENERATED).unwrap();
+    check(&mut client, NEW_INDEXES);
+    let alone = client.simple("CREATE INDEX i ON g ((n + 2147483647))");
+    assert_eq!(alone.unwrap_err().state, "22003");
+    client.simple("CREATE INDEX i ON g ((n + 1))").unwrap();
+    client.simple("SET default_transaction_isolation = serializable").unwrap();
+    client.simple("CREATE INDEX CONCURRENTLY j ON g ((n + 2))").unwrap();
+    client.simple("BEGIN; SELECT * FROM g; CREATE INDEX k ON g ((n + 3)); COMMIT").unwrap();
+}
+
+#[test]
+fn an_index_on_a_call_keeps_out_a_row_for_which_that_fails() {
+    let (_cluster, mut client) = start();
+    client.simple(GENERATED).unwrap();
+    check(&mut client, INDEXED_CALLS);
+}
+
+#[test]
+fn a_left_out_row_is_computed_though_its_table_is_named_excluded() {
+    let (_cluster, mut client) = start();
+    client.simple(EXCLUDED).unwrap();
+    check(&mut client, NAMED_EXCLUDED);
+    client.simple("INSERT INTO excluded VALUES (1, 2), (2, 3) ON CONFLICT DO NOTHING").unwrap();
+    check(&mut client, &[("SELECT sum(m) FROM excluded", "8")]);
+}
+
+#[test]
+fn a_left_out_row_may_have_a_generated_value_that_sqlite_would_not_trim() {
+    let (_cluster, mut client) = start();
+    client.simple(SPACED).unwrap();
+    check(&mut client, UNSEEN);
+}
+
+#[test]
+fn an_outer_join_can_be_locked_if_its_filter_needs_both_rows() {
+    check(&mut start().1, LOCKED);
+}
 
 #[test]
 fn an_operator_or_a_type_that_postgresql_lacks_is_rejected() {
@@ -189,9 +328,18 @@ fn the_expected_rejections_are_those_of_postgresql() {
     let server = Postgres::start();
     let mut client = server.connect();
     client.simple(SCHEMA).unwrap();
-    client.simple(GENERATED).unwrap();
+    client.simple(&[GENERATED, EXCLUDED, SPACED].join(";")).unwrap();
     [SPELLINGS, CONSTANTS, PLANNED, DOUBTFUL, INDEXES, REFUSED, ARRAYS, LEFT_OUT]
         .into_iter()
+        .chain([
+            CONSTANT_COLUMNS,
+            NEW_INDEXES,
+            INDEXED_CALLS,
+            NAMED_EXCLUDED,
+            UNSEEN,
+            LOCKED,
+            MISSED,
+        ])
         .for_each(|cases| check(&mut client, cases));
 }
 

@@ -1,14 +1,18 @@
 //! DDL on the node, alone or as part of a transaction.
 
+use std::sync::Arc;
+
+use meshrow_api::Statement;
 use meshrow_node::Role;
 use meshrow_schema::lexer::{Token, starts_with, tokenize};
 use meshrow_schema::{Catalog, Index};
-use meshrow_store::SCHEMA_CHANGED;
+use meshrow_store::{Line, SCHEMA_CHANGED};
 
 use super::Session;
 use crate::error::{Error, Result, fail};
 use crate::prepared::Prepared;
 use crate::settings::Dialect;
+use crate::translate::index_trial;
 
 impl Session {
     pub(super) async fn change_schema(&mut self, prepared: &Prepared, last: bool) -> Result<()> {
@@ -22,6 +26,7 @@ impl Session {
         if prepared.reading.dialect == Dialect::Postgres {
             self.check_meaning(prepared, is_alone).await?;
             prepared.refusal.clone().map_or(Ok(()), Err)?;
+            Box::pin(self.try_index(prepared)).await?;
         }
         if is_alone {
             // No statement needs the new schema, so only the voters' schema judges the change.
@@ -31,6 +36,21 @@ impl Session {
         let live = self.live_schema().await?.clone();
         self.begin().has_answered_ddl |= has_read || !self.commit_follows;
         self.begin().add_ddl(&live, sql)
+    }
+
+    /// PostgreSQL makes no index if a row's entry cannot be computed.
+    async fn try_index(&mut self, prepared: &Prepared) -> Result<()> {
+        let schema = self.schema().await?.clone();
+        let Some(sql) = index_trial(&prepared.sql, &schema, &prepared.reading) else {
+            return Ok(());
+        };
+        let line = Line {
+            statement: Statement::new(sql, []),
+            made_for: Some(schema.stored.clone()),
+            ..self.line(prepared, Vec::new())?
+        };
+        self.rehearse(Some(&Arc::new(line))).await??;
+        Ok(())
     }
 
     /// Whether a view or an added column means what it does in PostgreSQL depends on the schema. So a

@@ -224,7 +224,7 @@ impl Session {
 
     /// Runs `line` where only this transaction's changes are added to what is committed. The inner
     /// result is the line's own.
-    async fn rehearse(
+    pub(super) async fn rehearse(
         &mut self,
         line: Option<&Arc<Line>>,
     ) -> Result<Result<(StatementResult, Seen), ApiError>> {

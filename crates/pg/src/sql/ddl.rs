@@ -71,7 +71,7 @@ fn comes_first(error: &Error, Request { source, tokens, .. }: Request) -> bool {
     error.is_mistake() && (tokens[1].is("INDEX") || check_syntax(source, tokens).is_err())
 }
 
-fn does_nothing(sql: &str, catalog: &Catalog) -> bool {
+pub(crate) fn does_nothing(sql: &str, catalog: &Catalog) -> bool {
     let tokens = tokenize(sql);
     let exists = |name| names::relation_called(catalog, &names::of_token(name)).is_some();
     tokens.get(5).is_some_and(exists)

@@ -19,7 +19,7 @@ pub(crate) use command::{Argument, Command, Modes};
 pub(crate) use constants::{Lifted, lift_constants};
 pub(crate) use copy::{Copy, CopyKind};
 pub(crate) use cursors::CursorCommand;
-pub(crate) use ddl::{check_query, check_stored, checked_ddl};
+pub(crate) use ddl::{check_query, check_stored, checked_ddl, does_nothing};
 pub(crate) use dialect::{Rewrite, parameter_number, plain};
 pub(crate) use infer::Typer;
 pub(crate) use lexer::{starts_operand, tokenize};

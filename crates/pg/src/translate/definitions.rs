@@ -115,7 +115,7 @@ impl<'a> Definitions<'a> {
         }) {
             Err(Stop::NotPostgres(error)) => Err(error),
             Ok(_) if translator.counts.risks > 0 => Err(Error::unsupported(
-                "an index on a cast that may fail, or on a division by what may be zero,",
+                "an index on a cast that may fail, a negative length, or a division by what may be zero,",
             )),
             Ok(sql) if sql.contains(ARITHMETIC) && has_cast(expression) => {
                 Err(Error::unsupported("an index on both arithmetic and a cast"))

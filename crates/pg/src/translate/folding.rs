@@ -22,6 +22,10 @@ pub(super) struct Folding {
     pub printings: usize,
     /// How many of the variables planning has made constants of.
     pub settled: usize,
+    /// How many results of queries have been constants.
+    pub constant_results: usize,
+    /// One is a column of a subquery, so planning may find constants that this translation does not.
+    pub has_constant_column: bool,
 }
 
 #[derive(Clone)]

@@ -260,6 +260,14 @@ impl Translator<'_> {
             self.differs(|| name.to_owned());
         }
         self.counts.random_values += usize::from(name.contains("random"));
+        if let ("substr" | "substring", [_, _, length]) = (name, &arguments[..]) {
+            match length.origin {
+                Origin::Constant(meshrow_api::Value::Integer(length)) => {
+                    self.counts.risks += usize::from(length < 0);
+                }
+                _ => self.counts.lengths += 1,
+            }
+        }
         let mut pieces = template.split('#');
         let mut sql = pieces.next().unwrap_or_default().to_owned();
         for ((term, &wanted), piece) in arguments.into_iter().zip(wanted).zip(pieces) {

@@ -17,6 +17,7 @@ mod folding;
 mod functions;
 mod grouping;
 mod lateral;
+mod locks;
 mod mends;
 mod operators;
 mod padding;
@@ -49,7 +50,7 @@ use self::planning::Planning;
 use self::scope::{Scope, WithQuery};
 use self::stored::{Audit, ViewKinds};
 pub(crate) use self::stored::{difference_in_query, view_reading};
-pub(crate) use self::targets::Assigned;
+pub(crate) use self::targets::{Assigned, index_trial};
 use self::term::{Kind, Term};
 pub(crate) use self::views::{needs_translation, query_of};
 pub(crate) use self::{
@@ -181,8 +182,10 @@ struct Counts {
     queries: usize,
     /// Columns, parameters, aggregates, windows and the time.
     variables: usize,
-    /// Casts that fail for some values, and divisions by what may be zero.
+    /// Casts that fail for some values, divisions by what may be zero, and negative lengths.
     risks: usize,
+    /// Lengths for `substr` that may be negative.
+    lengths: usize,
     bytes: usize,
 }
 
@@ -216,7 +219,17 @@ pub(crate) fn translate(
         folding,
         ..
     } = translator;
-    let is_in_doubt = !in_catalog && folding.check(schema)?.is_some();
+    // A simple query's constants become parameters too.
+    let adds_parameter = count > 0 && sql.contains(targets::ARITHMETIC);
+    let may_fail_in_plan = || {
+        let planned = plan((source, tokens), (&parameters, &[]), schema, reading);
+        planned.is_ok_and(|it| {
+            adds_parameter && it.settled > 0 || !matches!(it.check(schema), Ok(None))
+        })
+    };
+    let is_in_doubt = !in_catalog
+        && (folding.check(schema)?.is_some()
+            || folding.has_constant_column && sql.contains("pg_") && may_fail_in_plan());
     Ok(Translation {
         sql,
         parameters,
@@ -232,11 +245,22 @@ pub(crate) fn translate(
 
 /// Fails if PostgreSQL may, as it plans a statement for these values of its parameters.
 pub(crate) fn check_plan(
+    statement: (&str, &[Token]),
+    parameters: (&[Parameter], &[meshrow_api::Value]),
+    schema: &Schema,
+    reading: &Reading,
+) -> Result<()> {
+    let refusal = plan(statement, parameters, schema, reading)?.check(schema)?;
+    refusal.map_or(Ok(()), |refusal| Err(Stop::Refused(refusal)))
+}
+
+/// The constants that planning computes. A parameter that has no value counts as a variable.
+fn plan(
     (source, tokens): (&str, &[Token]),
     (parameters, values): (&[Parameter], &[meshrow_api::Value]),
     schema: &Schema,
     reading: &Reading,
-) -> Result<()> {
+) -> Result<Folding> {
     let mut translator = Translator::new(source, schema, reading);
     (translator.parameters, translator.planning) =
         (parameters.into(), Some(Planning::with(values)));
@@ -244,7 +268,7 @@ pub(crate) fn check_plan(
         translator.more_rows = more_rows;
         translator.statement(statement)
     })?;
-    translator.folding.check(schema)?.map_or(Ok(()), |refusal| Err(Stop::Refused(refusal)))
+    Ok(translator.folding)
 }
 
 impl<'a> Translator<'a> {

@@ -57,7 +57,8 @@ impl Translator<'_> {
 
     /// Puts away the constants since `mark`, until their part is [read](Self::read_part).
     pub(super) fn set_aside(&mut self, mark: Mark, value: Option<&Term>) -> Option<usize> {
-        let value = value.filter(|_| self.planning.is_some() && self.is_constant_since(mark));
+        let value = value.filter(|_| self.is_constant_since(mark));
+        self.folding.constant_results += usize::from(value.is_some());
         let parts = &mut self.planning.as_mut()?.parts;
         let constants = self.folding.take_since(mark);
         parts.push(Part { constants, value: value.cloned(), is_read: false });
@@ -86,9 +87,7 @@ impl Translator<'_> {
     pub(super) fn planned_column(&mut self, column: Column) -> Term {
         self.read_part(column.part);
         let part = self.planning.as_ref().zip(column.part).map(|(it, at)| &it.parts[at]);
-        // An outer join can make it NULL.
-        match part.and_then(|it| it.value.clone()).filter(|it| it.not_null == column.term.not_null)
-        {
+        match part.and_then(|it| it.value.clone()).filter(|_| !column.is_padded) {
             Some(value) => {
                 self.folding.settled += 1;
                 Term { kind: column.term.kind, ..value }

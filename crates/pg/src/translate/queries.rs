@@ -9,12 +9,13 @@ use super::casts::{Context, common_kind};
 use super::comparisons::{check_comparable, check_sortable};
 use super::expressions::{bare, deeper, written_number};
 use super::grouping::{Uses, check_grouped};
+use super::locks::check_locked;
 use super::padding::Padding;
 use super::planning::Results;
 use super::scope::{Column, Scope, WithQuery, columns_of, renamed};
 use super::sets::{Sets, set_call};
 use super::term::{Kind, Origin, Term, list};
-use super::{Result, Translator, clauses, folded, refuse_any, rejected, unqualified, unsupported};
+use super::{Result, Translator, clauses, folded, refuse_any, rejected, unsupported};
 use crate::error::state;
 use crate::types::Type;
 
@@ -106,26 +107,12 @@ fn place(key: &Expr, results: &[Column]) -> Result<Option<usize>> {
     }
 }
 
-/// Refuses a locking clause that names no item of `FROM`, or whose rows may not exist.
-fn check_locked(lock: &LockClause, scope: &Scope) -> Result<()> {
-    let name = lock.of.as_ref().map(|name| unqualified(name, "")).transpose()?;
-    if let Some(name) = name.as_ref().filter(|name| scope.table(name).is_none()) {
-        return rejected(
-            "42P01",
-            format!("FOR UPDATE or FOR SHARE names {name}, which is not in FROM"),
-        );
-    }
-    let mut locked =
-        scope.tables.iter().filter(|it| name.as_ref().is_none_or(|name| it.name == *name));
-    // Only an outer join makes a table's key NULL.
-    let is_padded = locked.any(|it| it.key.iter().any(|&at| !it.columns[at].term.not_null));
-    refuse_any(&[(is_padded, "locking the nullable side of an outer join")])
-}
-
-/// What a `LIMIT` or an `OFFSET` leaves of the planner's freedom.
+/// What a query's clauses, such as `LIMIT`, leave of the planner's freedom.
 fn limited(results: Results, query: &Query) -> Option<Results> {
     match &query.limit_clause {
-        None if query.fetch.is_none() => Some(results),
+        None if query.fetch.is_none() && query.with.is_none() && query.locks.is_empty() => {
+            Some(results)
+        }
         None | Some(ast::LimitClause::LimitOffset { offset: None, .. }) => Some(Results::Pruned),
         Some(_) => None,
     }
@@ -264,8 +251,10 @@ impl Translator<'_> {
     /// A query for `FROM` or `WITH`, with a type for every column.
     pub(super) fn table_query(&mut self, query: &Query) -> Result<Select> {
         let random_values = self.counts.random_values;
+        let constants = self.folding.constant_results;
         self.expect_results(Some(Results::Inlined));
         let select = self.optional(|it| it.query(query))?;
+        self.folding.has_constant_column |= constants != self.folding.constant_results;
         let mut select = self.settled(select)?;
         // This stops SQLite from computing a column again at each use.
         if random_values != self.counts.random_values {
@@ -321,7 +310,7 @@ impl Translator<'_> {
             }));
         }
         let (from, scope) = self.from(&select.from)?;
-        locks.iter().try_for_each(|lock| check_locked(lock, &scope))?;
+        locks.iter().try_for_each(|lock| check_locked(lock, &scope, select.selection.as_ref()))?;
         self.scopes.push(Scope { uses: Uses::new(!groups.is_empty()), ..scope });
         let aggregates = self.counts.aggregates;
         let is_set = |item: &&SelectItem| {

@@ -15,13 +15,15 @@ pub(super) struct Column {
     pub is_bare: bool,
     /// PostgreSQL took its name from an expression, so in a view SQLite may know it by another.
     pub is_unnamed: bool,
+    /// An outer join can make it NULL.
+    pub is_padded: bool,
     /// What [planning](super::planning) has set aside for it.
     pub part: Option<usize>,
 }
 
 impl Column {
     pub fn new(name: String, term: Term) -> Self {
-        Self { name, term, is_bare: false, is_unnamed: false, part: None }
+        Self { name, term, is_bare: false, is_unnamed: false, is_padded: false, part: None }
     }
 
     pub fn is_called(&self, name: &str) -> bool {
@@ -102,7 +104,9 @@ impl Scope {
 
     pub(super) fn allow_nulls(&mut self) {
         let qualified = self.tables.iter_mut().flat_map(|it| &mut it.columns);
-        qualified.chain(&mut self.columns).for_each(|column| column.term.not_null = false);
+        for column in qualified.chain(&mut self.columns) {
+            (column.term.not_null, column.is_padded) = (false, true);
+        }
     }
 }
 

@@ -450,6 +450,7 @@ impl Translator<'_> {
             let (sql, part) = (query.alias.clone(), query.part);
             // One that is read twice is computed apart, and whole.
             if self.read_part(part) {
+                self.plan_results(&mut columns, Some(super::planning::Results::Pruned));
                 self.plan_results(&mut columns, None);
             }
             return Ok((sql, Relation { name, columns, ..Relation::default() }));
@@ -512,6 +513,7 @@ impl Translator<'_> {
                 term: Term { not_null: is_key || column.not_null, ..term },
                 is_bare: names::has_bare_column(table, &column.name),
                 is_unnamed: false,
+                is_padded: false,
             }
         };
         table.columns.iter().map(column).collect()

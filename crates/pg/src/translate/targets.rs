@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::mem::replace;
 
 use meshrow_api::Value;
-use meshrow_schema::lexer::{Token, tokenize};
+use meshrow_schema::lexer::{Token, starts_with, tokenize};
 use meshrow_schema::quote_text;
 use meshrow_schema::{Column, Generated, IndexText, Table, quote};
 use meshrow_values::{Zone, cast};
@@ -19,6 +19,8 @@ use super::{Result, Stop, Translator, parser, rejected, unqualified, unsupported
 use crate::names;
 use crate::parameter::Parameter;
 use crate::schema::Schema;
+use crate::settings::Reading;
+use crate::sql::does_nothing;
 use crate::types::Type;
 
 /// A column that is given a value.
@@ -39,6 +41,20 @@ pub(super) const ARITHMETIC: &str = "pg_arithmetic(";
 /// In stored SQL a cast has one of SQLite's few types, and no longer says which of PostgreSQL's it had.
 pub(super) fn has_cast(expression: &[Token]) -> bool {
     expression.iter().any(|it| it.is("CAST") || it.text.starts_with(':'))
+}
+
+fn may_fail(word: &Token) -> bool {
+    word.is_any(&["+", "-", "*", "/", "abs", "substr", "substring"])
+}
+
+/// If `ddl` makes an index whose entries can fail, a query that computes them for the stored rows.
+pub(crate) fn index_trial(ddl: &str, schema: &Schema, reading: &Reading) -> Option<String> {
+    let tokens = tokenize(ddl);
+    let open = tokens.iter().position(|it| it.is("("))?;
+    let is_new = starts_with(&tokens, &["CREATE", "INDEX"]) && !does_nothing(ddl, &schema.catalog);
+    let table = schema.catalog.table(&tokens[..open].last()?.unquoted()).filter(|_| is_new)?;
+    let check = Translator::new(ddl, schema, reading).index_check(table, ddl)?;
+    Some(format!("SELECT 1 FROM {} WHERE {check}", quote(&table.name)))
 }
 
 /// A parameter that is a column's new value.
@@ -240,12 +256,13 @@ impl Translator<'_> {
 
     /// SQLite computes generated values, on every node, and raises no error for them. This gives
     /// expressions on a written `row` that compute each again, and fail where PostgreSQL would or
-    /// where the two differ. An update passes the columns that it has `assigned`.
+    /// where the two differ in a row that `is_seen`. An update passes the columns that it has `assigned`.
     pub(super) fn generated_checks(
         &mut self,
         targets: &Targets,
         assigned: Option<&[Target]>,
         row: &str,
+        is_seen: bool,
     ) -> Result<Vec<String>> {
         let (table, mut checks) = (targets.table, Vec::new());
         for (at, target) in targets.all.iter().enumerate() {
@@ -275,6 +292,10 @@ impl Translator<'_> {
                 _ => continue,
             };
             let wanted = self.store(wanted, target)?;
+            if !is_seen {
+                checks.push(format!("iif({wanted} IS NULL, NULL, NULL)"));
+                continue;
+            }
             let refusal = quote_text(&format!(
                 "this row is not supported, since SQLite would give its generated column {name} \
                  another value than PostgreSQL"
@@ -301,14 +322,14 @@ impl Translator<'_> {
         checks.iter().filter_map(check).collect()
     }
 
-    /// All that is checked on a row once it is written: that, and the arithmetic of the indexes.
+    /// All that is checked on a row once it is written: that, and its entries in the indexes.
     pub(super) fn row_checks(
         &mut self,
         targets: &Targets,
         assigned: Option<&[Target]>,
     ) -> Result<Vec<String>> {
         let (table, row) = (targets.table, quote(&targets.table.name));
-        let mut checks = self.generated_checks(targets, assigned, &row)?;
+        let mut checks = self.generated_checks(targets, assigned, &row, true)?;
         let is_written = |word: &Token| {
             let is_assigned = |column: &Column| {
                 assigned.is_none_or(|all| all.iter().any(|it| it.column.id == column.id))
@@ -319,30 +340,29 @@ impl Translator<'_> {
         };
         for index in self.schema.catalog.indexes.iter().filter(|it| it.table == table.name) {
             let tokens = tokenize(&index.sql);
-            let computes = tokens.iter().any(|it| it.is_any(&["+", "-", "*", "/", "abs"]));
-            let is_met = computes && tokens.iter().any(is_written);
-            let Some(IndexText { terms, condition }) =
-                is_met.then(|| IndexText::of(&index.sql)).flatten()
-            else {
-                continue;
-            };
-            // What the port would not have taken keeps the meaning that it has in SQLite's dialect.
-            let mut translated = |text: &str| {
-                let risks = self.counts.risks;
-                let sql = self.on_written_row(table, &row, text).ok()?.sql;
-                let is_lost = sql.contains(ARITHMETIC) && has_cast(&tokenize(text));
-                (risks == self.counts.risks && !is_lost).then_some(sql)
-            };
-            let Some(condition) = translated(condition.as_deref().unwrap_or("true")) else {
-                continue;
-            };
-            let terms = terms.iter().filter_map(|it| translated(it));
-            let terms: String =
-                terms.map(|it| format!("iif({it} IS NULL, NULL, NULL), ")).collect();
-            let check = format!("iif({condition}, coalesce({terms}NULL, NULL), NULL)");
-            checks.extend(check.contains(ARITHMETIC).then_some(check));
+            if tokens.iter().any(may_fail) && tokens.iter().any(is_written) {
+                checks.extend(self.index_check(table, &index.sql));
+            }
         }
         Ok(checks)
+    }
+
+    /// Gives NULL for a row of `table`, or fails as PostgreSQL would for its entry in this index.
+    fn index_check(&mut self, table: &Table, index: &str) -> Option<String> {
+        let (IndexText { terms, condition }, row) = (IndexText::of(index)?, quote(&table.name));
+        let lengths = self.counts.lengths;
+        // What the port would not have taken keeps the meaning that it has in SQLite's dialect.
+        let mut translated = |text: &str| {
+            let risks = self.counts.risks;
+            let sql = self.on_written_row(table, &row, text).ok()?.sql;
+            let is_lost = sql.contains(ARITHMETIC) && has_cast(&tokenize(text));
+            (risks == self.counts.risks && !is_lost).then_some(sql)
+        };
+        let condition = translated(condition.as_deref().unwrap_or("true"))?;
+        let terms = terms.iter().filter_map(|it| translated(it));
+        let terms: String = terms.map(|it| format!("iif({it} IS NULL, NULL, NULL), ")).collect();
+        let check = format!("iif({condition}, coalesce({terms}NULL, NULL), NULL)");
+        (check.contains(ARITHMETIC) || lengths != self.counts.lengths).then_some(check)
     }
 
     fn on_written_row(&mut self, table: &Table, row: &str, expression: &str) -> Result<Term> {

@@ -117,7 +117,10 @@ impl<'a> Translator<'a> {
                 if is_whole { rows } else { format!("({}) {rows}", names.join(", ")) }
             }
         };
-        let mut sql = format!("INSERT INTO {} {rows}", quote(&table.name));
+        // Otherwise the table would hide the row that a conflict leaves out.
+        let hides = insert.on.is_some() && table.name.eq_ignore_ascii_case("excluded");
+        let alias = if hides { format!(" AS {}", self.alias()) } else { String::new() };
+        let mut sql = format!("INSERT INTO {}{alias} {rows}", quote(&table.name));
         self.scopes.push(scope);
         match &insert.on {
             None => {}
@@ -242,7 +245,8 @@ impl<'a> Translator<'a> {
             Some(_) => return unsupported("ON CONFLICT on anything but the primary key"),
         };
         // PostgreSQL computes a row before it finds the conflict, and `RETURNING` will not see this one.
-        let checks = self.generated_checks(all, None, "excluded")?.join(", ");
+        let is_seen = matches!(conflict.action, OnConflictAction::DoUpdate(_));
+        let checks = self.generated_checks(all, None, "excluded", is_seen)?.join(", ");
         let OnConflictAction::DoUpdate(update) = &conflict.action else {
             let stored = all.all.iter().map(|it| it.column).filter(|it| it.generated.is_none());
             return Ok(match stored.min_by_key(|it| table.is_key(it.id)) {

@@ -33,10 +33,10 @@
 | A negative length for `substr` in an index | Checked as arithmetic is. A constant negative length is refused |
 | A left-out row of a table named `excluded` | The table hid that row, and now gets an alias |
 
-Two refusals ended too. An outer join can be locked if a plain comparison in `WHERE` needs its nullable side. A row that `DO NOTHING` leaves out need only be computable, since nobody sees its generated values.
+Three refusals ended too. An element of a `varchar[]` is now a `varchar`, so an array that is built from those compares with it. An outer join can be locked if a plain comparison in `WHERE` needs its nullable side. A row that `DO NOTHING` leaves out need only be computable, since nobody sees its generated values.
 
 **Cost.** Preparing a statement with such a constant runs one more small query. If the constant fails, the statement is translated again for each set of parameters. A write to a table with an index on arithmetic computes that once more, and creating the index reads the table once more.
 
-**What may remain.** No design removes this kind, so keep comparing. A bound parameter that is too long for its column fails only if a row gets it, as under PostgreSQL's generic plans. So does arithmetic on a constant column of a view or of `VALUES`: planning every query of a view would translate each twice. A new index is not checked against rows that reach its node later. An array that is built from a `varchar[]`'s elements counts as a `text[]`, so comparing the two needs a cast.
+**What may remain.** No design removes this kind, so keep comparing. A bound parameter that is too long for its column fails only if a row gets it, as under PostgreSQL's generic plans. So does arithmetic on a constant column of a view or of `VALUES`: planning every query of a view would translate each twice. A new index is not checked against rows that reach its node later. An index on a cast that may fail is refused though PostgreSQL takes it, and so is locking an outer join whose filter needs the nullable side in a less plain way.
 
 **Tests.** The module `rejections`, in the PostgreSQL suite.

@@ -85,6 +85,7 @@ const INDEXES: Cases = &[
 
 /// Each has PostgreSQL's outcome. The node refuses it.
 const REFUSED: Cases = &[
+    ("SELECT ARRAY[(ARRAY[v])[1]] = ARRAY[word] FROM t", "42883"),
     ("SELECT '{a}'::varchar[] = '{a}'::text[]", "42883"),
     ("SELECT ARRAY[v] @> ARRAY['abc '] FROM t", "42883"),
     ("SELECT array_agg(v) IN (array_agg(word), NULL) FROM t", "42883"),
@@ -96,6 +97,12 @@ const REFUSED: Cases = &[
 ];
 
 const ARRAYS: Cases = &[
+    (
+        "SELECT ARRAY[a[1]] = a, ARRAY(SELECT unnest(a)) = a FROM (SELECT ARRAY[v] AS a FROM t) q",
+        "t|t",
+    ),
+    ("SELECT array_agg(e) = ARRAY['abc ']::varchar[] FROM t, unnest(ARRAY[v]) e", "t"),
+    ("SELECT (ARRAY[v])[1] = c, (ARRAY[word])[1] = c FROM t", "t|f"),
     ("SELECT ARRAY[v] = '{\"abc \"}', ARRAY[v]::text[] = ARRAY[word] FROM t", "t|t"),
     (
         "SELECT ARRAY[v] || v @> ARRAY['abc ']::varchar[], array_remove(ARRAY[v], 'x') = ARRAY[v] FROM t",

@@ -48,6 +48,8 @@ impl ArrayUses {
 pub(super) struct List {
     pub sql: String,
     pub element: Type,
+    /// That of the elements.
+    pub padding: Padding,
     /// The subscript of the first element.
     pub first: i32,
 }
@@ -56,6 +58,7 @@ impl List {
     /// The element whose text this gives.
     pub fn read(&self, text: &str) -> Term {
         Term::new(format!("pg_cast_any({text}, {}, 'UTC')", self.element.oid()), self.element)
+            .padded(self.padding)
     }
 
     /// NULL if it is empty.
@@ -96,7 +99,12 @@ impl Translator<'_> {
             kind.oid(),
             u8::from(is_flattened)
         );
-        Ok(List { sql, element, first: matches!(kind, Type::Array(_)).into() })
+        Ok(List {
+            sql,
+            element,
+            padding: array.padding.of_element(),
+            first: matches!(kind, Type::Array(_)).into(),
+        })
     }
 
     /// The text of an element, and the type of an array of such.

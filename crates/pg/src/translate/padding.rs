@@ -73,6 +73,11 @@ impl Padding {
         }
     }
 
+    /// That of the elements of such an array.
+    pub fn of_element(self) -> Self {
+        if self == Self::Varchars { Self::Varying(None) } else { Self::None }
+    }
+
     /// That of an array of such values.
     pub fn of_array(self) -> Self {
         if matches!(self, Self::Varying(_)) { Self::Varchars } else { Self::None }

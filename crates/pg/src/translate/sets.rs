@@ -6,6 +6,7 @@ use super::arrays::List;
 use super::expressions::bare;
 use super::functions::{arguments_of, has_clauses, signature};
 use super::operators::check_grouping;
+use super::padding::Padding;
 use super::scope::{Column, Scope, renamed};
 use super::term::{Kind, Term};
 use super::{Result, Translator, folded, refuse_any, rejected, unqualified, unsupported};
@@ -36,7 +37,7 @@ pub(super) fn field(row: &Term, steps: &[AccessExpr]) -> Result<Term> {
     match (row.kind, steps) {
         (Kind::Numbered(element), [AccessExpr::Dot(Expr::Identifier(name))]) => {
             match &*folded(name)? {
-                "x" => Ok(List { sql: String::new(), element, first: 1 }
+                "x" => Ok(List { sql: String::new(), element, padding: Padding::None, first: 1 }
                     .read(&format!("{} ->> 0", row.sql))),
                 "n" => Ok(Term::new(format!("({} ->> 1)", row.sql), Type::Int4)),
                 other => rejected("42703", format!("no such column: {other}")),
@@ -104,7 +105,7 @@ impl Translator<'_> {
             }
             _ => return unsupported(signature(name, &arguments)),
         };
-        Ok(List { sql, element, first: 1 })
+        Ok(List { sql, element, padding: Padding::None, first: 1 })
     }
 
     pub(super) fn set_result(

@@ -369,10 +369,13 @@ impl Transfer {
         }
         if ask.relay {
             let pending = matches!(self.presence(), Presence::Looking | Presence::Asking);
+            let is_joiner = self.fetch.as_ref().is_some_and(|it| it.joiner.is_some());
             let circular =
                 self.fetch.as_ref().is_some_and(|it| it.may_wait_for(now, from, ask.far));
             return match &mut self.fetched {
                 _ if circular => Message::No,
+                // A joiner gets nothing before its admission, which may need the asker's vote.
+                _ if pending && is_joiner && ask.joiner.is_none() => Message::No,
                 _ if pending => {
                     self.waiting.retain(|_, (_, at)| now < *at + 2 * REPEAT_ASK);
                     self.waiting.extend(ask.held.is_some().then_some((from, (ask, now))));

@@ -227,3 +227,22 @@ fn fifty_nodes_that_join_at_once_share_decrees() {
         Ok(())
     });
 }
+
+/// The empty node is first to ask for a snapshot, and gets none until the other voter has admitted it.
+#[test]
+fn a_voter_that_needs_a_snapshot_does_not_wait_behind_a_joiner_that_needs_its_vote() {
+    play_with(1, &Settings { log_limit: 30, ..Settings::default() }, |world| {
+        let far = [(); 2].map(|()| world.add_machine(&meshrow_geo::regions()[1]));
+        far.into_iter().try_for_each(|host| world.start(host))?;
+        world.run(10 * SECOND)?;
+        world.kill(1);
+        (0..100).try_for_each(|key| world.commit(0, Upsert(1, key)).map(drop))?;
+        world.wipe(2);
+        world.boot(2);
+        world.run(3 * SECOND)?;
+        world.boot(1);
+        world.run(8 * SECOND)?;
+        assert!(world.answers(1), "it waits behind the joiner");
+        Ok(())
+    });
+}

@@ -109,12 +109,13 @@ fn half_upgraded_after_an_eviction() -> Mixed {
 #[ignore = "needs the previous release's program"]
 fn after_an_eviction_members_that_the_previous_release_forced_out_and_that_passed_no_decree_stop() {
     let Mixed { fleet, nodes, .. } = &half_upgraded_after_an_eviction();
-    fleet.partition("n2").unwrap();
+    // Together, n0 and n1 could pass a seal meanwhile, and the fleet would then have forked.
+    fleet.pause("n1").and_then(|_| fleet.partition("n2")).unwrap();
     force_out_the_others(&nodes[2]);
     fleet.heal().unwrap();
-    for node in &nodes[..2] {
-        eventually("it stops answering", || node.query("", "SELECT 1").status == 503);
-    }
+    eventually("n0 stops answering", || nodes[0].query("", "SELECT 1").status == 503);
+    fleet.resume("n1").unwrap();
+    eventually("n1 stops answering", || nodes[1].query("", "SELECT 1").status == 503);
 }
 
 #[test]

@@ -65,8 +65,19 @@ After a leader's crash, claims paused for 2.05 s at the median and 2.7 s at most
 What went wrong:
 
 - **A gap in an acceptor's file stopped the term for good.** The closer waited for every slot up to the highest. The simulated disk had synced out of order by mistake, but damage could do the same. The tail now ends at the first gap, which that seed passed before the disk was mended.
-- **Force can revive a tail that a lost decree had dropped.** If no survivor knows of the next term, the forced decree keeps all that they hold of the old one. So what a lost node said in that next term is void, even `no_majority`. The check took that for two winners, and now counts such answers as lost with their node. The manual must say so.
+- **Force can revive a tail that a lost decree had dropped.** If no survivor knows of the next term, the forced decree keeps all that they hold of the old one. So what a lost node said in that next term is void, even `no_majority`. The check took that for two winners, and now counts such answers as lost with their node. That is an [open fault](#an-open-fault-in-force).
 - **Two planted bugs were not caught, and were none.** Half of an even number of acceptors meets every majority, so half could close a term. And a reply's term always equals its request's, so the forwarder's second look at it matters only once the term's end is forgotten. A scripted test covers that case, and another the gap.
+
+### An open fault in force
+
+Seed 10855 failed, and `is_void` in the simulation's check was then widened. A second reader found that the check had been right, and that the new one is less strict.
+
+The design lets force *lose* an answer, if its node's disk is lost too. It does not let force *reverse* one, and `no_majority` promises that the write never takes effect. The check now passes both of these, if the answer came from a term that no survivor knows:
+
+- A write that got `no_majority` takes effect. This exemption does not even ask whether its node was lost.
+- A write takes effect with another result than its client was given. So a client that was told it had lost a claim can hold it.
+
+No user can meet this, since no node runs the protocol yet. Before one does, force must stop reviving such a tail, or the design must promise less. Then the check should excuse only answers that are absent from the final order.
 
 ## `expect_rows`
 

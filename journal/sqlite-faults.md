@@ -68,6 +68,27 @@ A reader who had written none of this ran about 35,000 random queries on the edi
 
 Ten of our cases were close to the tests in those commits but for their names. They now ask other queries, and each still goes wrong on the unedited source.
 
+## Mending a function whose results are stored
+
+Could `printf()` and `json_valid()` be right in queries and keep their old values in a schema, as the dates do? We reasoned through these options, and built none.
+
+| Option | Outcome |
+|---|---|
+| Tell the callers apart, as `stored-dates` does | The planner matches a query's expression with an index's by its form. A search for the right value then misses the row, which is filed under the old one. `known_issue_that_an_index_drops_the_zone_of_a_time_without_a_date` shows this for dates. The two functions are wrong today, but agree with their indexes |
+| Also forbid that match | Every such index would go unused, and `INDEXED BY` a partial one would fail. A generated column would still differ from its own expression |
+| Give the old value in any statement that reads such a table | Creating an index would change an answer |
+| **Compute stored values again at a format** | The only one that is right everywhere. Not built |
+
+The design of the last:
+
+1. Each connection has a flag for the old functions, which replaces `isForSchema`. It follows the format in the snapshot that the connection reads, so queries and indexes always agree. The conversion of exponents has no connection, and stays mended.
+2. The transaction that switches the format also clears the flag, rewrites the stored generated columns, and then rebuilds each index that has an expression, a condition or a generated column. It takes all of them, since arithmetic on a text can hide an exponent. A crash leaves the old state or the new. Writes wait for it once, as for the stored zeros.
+3. A snapshot, backup or restored file of the older format goes through the same step. The audit compares only nodes on the same side of it.
+4. A row that a check now rejects is kept and reported. So is one that a peer wrote before its own switch, since it was confirmed.
+5. A test upgrades a fleet of 0.5.0 that holds each faulty value, kills a node within the step, and compares each indexed query with a scan.
+
+**Unsolved.** A program that reads `data.db` with an unedited SQLite still computes the old values, and would disagree with the new indexes. Its views need a guard like the one for `Inf`.
+
 ## Costs
 
 Milliseconds of CPU on 200,000 rows in memory, the least and most of five alternating runs on a busy machine.

@@ -92,7 +92,7 @@ fn a_name_that_a_member_has_given_up_is_no_new_name() {
     assert_eq!(merged.since_6, state.since_6);
     let mut memory = KeyMemory::default();
     start(&mut state, &mut memory, (MemberId(3), "b"), NOW + 1, false);
-    assert_eq!(memory.judge(None, NOW + 1, &state), Err(Unjudged::Lost(BARE_KEY_LIFE)));
+    assert_eq!(memory.judge(None, NOW + BARE_KEY_LIFE, &state), Err(Unjudged::Lost(2)));
 }
 
 #[test]

@@ -53,6 +53,8 @@ The model left out these:
 
 **A replaced row is not spared.** In the model, any undone transaction that ends by inserting stays for a later update. A mistaken `REPLACE` of rows that get heartbeats could then never be undone, though 0.5.0 did that. The edit is not lost without the exception, since the old row comes back with it.
 
+**Nor is an insert that beat a concurrent one.** The model spared it too, and two tests of 0.5.0 were eased to match. But the other row comes back with the edit, so sparing only kept the mistake's other columns. The specification now leaves this case out, and those tests are as they were. With that change, 24,000 seeds pass with force and without. The counts below are from before it.
+
 ## What was checked
 
 `crates/history/tests/undo` is the model's generator and specification, around the real steps, planner, schedule, author and fleet state. It adds crashes, retirements, schema changes, stale samples of what a node held, and undos that hang with their stamp reserved. It has no joins, snapshots or forks of the file.

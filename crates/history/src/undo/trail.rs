@@ -21,11 +21,15 @@ pub(super) struct Event {
 impl Event {
     /// It beats every event up to this time.
     pub fn beats_until(&self) -> Micros {
-        match self.knew {
-            Knew::Own => self.stamp.time - 1,
-            Knew::Delete(known) => known.time - 1,
-            Knew::Nothing { pruned } => pruned,
-        }
+        beaten_until(self.stamp, self.knew)
+    }
+}
+
+fn beaten_until(stamp: HlcTimestamp, knew: Knew) -> Micros {
+    match knew {
+        Knew::Own => stamp.time - 1,
+        Knew::Delete(known) => known.time - 1,
+        Knew::Nothing { pruned } => pruned,
     }
 }
 
@@ -144,7 +148,12 @@ impl Trail {
         undone_at: impl Fn(HlcTimestamp) -> HlcTimestamp,
     ) -> (Writes, Vec<(HlcTimestamp, HlcTimestamp)>) {
         let (mut writes, mut spared) = (self.standing, Vec::new());
+        let standing = writes.winner().map(|it| it.stamp.time);
         for (stamp, effects) in self.undone {
+            // An edit is not lost if the row of a concurrent insert comes back with it.
+            if effects.first().is_some_and(|it| standing > Some(beaten_until(stamp, it.knew))) {
+                continue;
+            }
             let last = effects.iter().rfind(|it| it.op != Op::Update);
             let edits = self.edits.iter().filter(|it| (stamp..undone_at(stamp)).contains(it));
             if let Some(edit) = edits.max().filter(|_| last.is_some_and(|it| it.op == Op::Insert)) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use meshrow_core::control::{Admission, Candidate, Control, Decree};
 use meshrow_core::ids::{FleetId, HlcTimestamp, MemberId, Micros};
-use meshrow_core::rows::{Effect, Op, Value, oracle};
+use meshrow_core::rows::{Effect, Knew, Op, RowVersions, Value, oracle};
 use meshrow_core::writer::Storage;
 use meshrow_history::Entry;
 use meshrow_history::undo::Cells;
@@ -150,11 +150,27 @@ impl World {
             let mut within = all.range(after..before).filter(|it| undone_at(it.0).is_none());
             within.any(|it| it.1.iter().any(|it| it.op == Op::Update))
         };
+        let mut standing = RowVersions::default();
+        for (stamp, effects) in all.iter().filter(|it| undone_at(it.0).is_none()) {
+            for &&Effect { op, knew, .. } in effects.iter().filter(|it| it.op != Op::Update) {
+                let effect = Effect { op, knew, ..Effect::default() };
+                standing.merge(*stamp, &effect, 0, |_| Ok::<_, ()>(None)).unwrap();
+            }
+        }
+        // Whether the row stands anyway, by an insert that this one did not know of.
+        let has_rival = |insert: &Effect| match insert.knew {
+            _ if !standing.life.live => false,
+            Knew::Own => false,
+            Knew::Delete(known) => standing.life.since.time >= known.time,
+            Knew::Nothing { pruned } => standing.life.since.time > pruned,
+        };
         let counting = all.iter().filter(|(stamp, effects)| {
             let last = effects.iter().rfind(|it| it.op != Op::Update);
             let adds_row =
                 [effects.first(), last].iter().all(|it| it.is_some_and(|it| it.op == Op::Insert));
-            undone_at(stamp).is_none_or(|undo| adds_row && is_edited_within(**stamp, undo))
+            undone_at(stamp).is_none_or(|undo| {
+                adds_row && !has_rival(effects[0]) && is_edited_within(**stamp, undo)
+            })
         });
         let history =
             Vec::from_iter(counting.flat_map(|(at, all)| all.iter().map(|it| (*at, *it))));

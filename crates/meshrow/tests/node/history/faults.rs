@@ -269,17 +269,15 @@ fn an_undo_leaves_each_row_as_if_the_transaction_had_never_run_whatever_lost_to_
         fleet.heal().unwrap();
         fleet.converge();
         undo(&fleet.n(2), &token).ok();
+        // An inserted row stays if a later update has been made to it.
         let differing = here.rows(
-            "SELECT k, t.a, t.b, twin.a, twin.b, t.a >= 40 AND t.b / 10 = 3
-             FROM t FULL JOIN twin USING (k) WHERE (t.a, t.b) IS NOT (twin.a, twin.b)",
+            "SELECT k, t.a, t.b, twin.a, twin.b FROM t FULL JOIN twin USING (k)
+             WHERE (t.a, t.b) IS NOT (twin.a, twin.b)
+               AND (twin.k ISNULL AND t.a >= 40 AND t.b / 10 = 3) IS NOT TRUE",
         );
-        let describe = |row: &Value| {
-            let case @ [both, own, ..] = cases[row[0].as_u64().unwrap() as usize];
-            // A new row stays if a later update has been made to its key.
-            let stays = own.last().or(both.last()) != Some(&INSERT) && row[5] == 1;
-            (!stays).then(|| format!("{row} {case:?}"))
-        };
-        let differing = Vec::from_iter(differing.as_array().unwrap().iter().filter_map(describe));
+        let describe =
+            |row: &Value| format!("{row} {:?}", cases[row[0].as_u64().unwrap() as usize]);
+        let differing = Vec::from_iter(differing.as_array().unwrap().iter().map(describe));
         assert!(differing.is_empty(), "{differing:#?}");
     }
 }

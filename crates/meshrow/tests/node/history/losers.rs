@@ -78,10 +78,8 @@ fn in_every_short_history_an_undo_and_its_repeat_equal_an_undo_that_knew_all() {
     for id in 0..histories(STEPS.len()) {
         let history: [_; 6] = std::array::from_fn(|step| action(id, step));
         assert_eq!(repeated.get(&id), late.get(&id), "{history:?}");
-        // An update of the editor's own copy lands in a new row that the mistake inserted, which then stays.
-        let is_new = matches!(history, ["", _, "" | "v", ..] | [_, _, "d", ..]);
-        let is_edited = history[4..].iter().any(|it| matches!(*it, "v" | "w"));
-        if !(is_new && is_edited && matches!(history[3], "i" | "di" | "ds")) {
+        // An update of the editor's old copy lands in the row that the mistake inserted, which then stays.
+        if !matches!(history, ["i", _, "d", "i" | "di" | "ds", ..]) {
             assert_eq!(late.get(&id), unharmed.get(&id), "{history:?}");
         }
     }

@@ -131,3 +131,39 @@ impl Startup {
         self.came_as_image || node.trust == DiskTrust::Image || node.clone_detector.is_doubted()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::consensus::Vote;
+    use crate::control::MemberInfo;
+    use crate::ids::OriginId;
+
+    #[test]
+    fn an_operators_word_does_not_clear_a_disk_that_is_known_to_be_an_image() {
+        let is_rolled_back = |trust| {
+            let mut vote = Vote::default();
+            vote.trust = trust;
+            let (name, region, http) = Default::default();
+            let boot = Boot {
+                member: MemberId(1),
+                origin: OriginId(1),
+                member_info: MemberInfo { name, region, address: ([127, 0, 0, 1], 1).into(), http },
+                key: None,
+                fleet_state: Default::default(),
+                vote: Some(vote),
+                seeds: Vec::new(),
+                replaced_grace: 0,
+                silence_limit: None,
+                waits_for_voters: false,
+                assurance: Assurance::Operator(None),
+                shown_elsewhere: None,
+                former_member: None,
+                seed: 0,
+            };
+            Startup::new(&boot, 0).is_rolled_back(&Node::new(&boot, 0))
+        };
+        assert!(is_rolled_back(DiskTrust::Image));
+        assert!(!is_rolled_back(DiskTrust::default()));
+    }
+}

@@ -266,6 +266,34 @@ fn an_image_that_catches_up_late_does_not_bring_the_fleet_its_neighbours_branch(
 }
 
 #[test]
+fn known_issue_a_joiner_waits_for_neighbours_that_cannot_hear_of_its_admission() {
+    catch_up_beside_a_branch(6, |world, [.., new]| {
+        let is_admitted = world.disk(0).fleet_state.has_admitted(world.disk(new).member);
+        assert!(is_admitted && !world.answers(new), "it has joined within 15 s");
+        Ok(())
+    });
+}
+
+/// The operator's word and the restart come once the newcomer has brought the fleet's history.
+#[test]
+fn a_branch_stays_out_though_its_nodes_restart_once_they_have_heard_of_the_fleet() {
+    for is_trusted in [true, false] {
+        catch_up_beside_a_branch(6, |world, [x, y, new]| {
+            world.until("the newcomer answers", |world| world.answers(new))?;
+            world.run(2 * SECOND)?;
+            if is_trusted {
+                world.network.heal_all();
+                world.trust(x);
+            } else {
+                world.kill(y);
+                world.boot(y);
+            }
+            world.run(6 * SECOND)
+        });
+    }
+}
+
+#[test]
 fn a_branch_does_not_pass_for_its_member_after_a_restart() {
     catch_up_beside_a_branch(6, |world, [_, y, _]| {
         world.kill(y);

@@ -41,6 +41,8 @@ Other programs cannot be kept from one table, so the whole file is hidden.
 
 All members first take their rows, and only then serve the table again. In one step, the first to finish would be outnumbered, and refuse it anew. Each that has finished becomes a source, so the chosen node is not scanned 899 times.
 
+An answer has room for 2 MiB, and a frame for 8. At first a larger row made every choice fail after 30 s, and left its node refusing. Now the chosen node sends it in pieces, each with the hash of the whole. It keeps nothing between pieces, so it reads the row once for each. That is quadratic, and was tried only up to 12 MB.
+
 ## Beside 0.5.0
 
 That release takes a row if its own log bears out a peer's hash, so even a hash would help it to overwrite one. The audit therefore neither asks nor answers before format 6. Nodes of 0.5.0 can overrule each other until they are upgraded.

@@ -88,7 +88,7 @@ impl Audit<'_> {
         }
         Err(failure(&format!(
             "it took {taken} rows from {from}, and got no further. One of them is behind or out \
-             of reach, or a row has over 2 MiB"
+             of reach, or a very large row keeps changing"
         )))
     }
 
@@ -114,6 +114,14 @@ impl Audit<'_> {
                 self.refuse(subject.table, Refusal { reason, witness: None })?;
             }
             let Some((_, mut answers)) = self.hear(from, subject, &keys)? else { return Ok(None) };
+            // The first had all the room. Each other row that had none is first in a later look.
+            let first = &mut answers[0][0];
+            if !first.is_whole() || first.versions.is_none() {
+                let Some(whole) = self.hear_in_pieces(from, subject, &keys[0]) else {
+                    return Ok(None);
+                };
+                *first = whole;
+            }
             let (rows, file) = (keys.into_iter().zip(answers.remove(0)).collect(), file.to_owned());
             *taken += self.run.on_writer(move |writer| {
                 let taken = replace(&mut writer.replica, subject, rows, &file)?;

@@ -120,6 +120,27 @@ impl Audit<'_> {
         Ok(heard.filter(|(own, answers)| answers[0][0].is_pruned_like(&own[0])))
     }
 
+    /// Fetches a row that no answer has room for. Gives `None` if it changes meanwhile.
+    pub(super) fn hear_in_pieces(
+        &mut self,
+        peer: Address,
+        subject: Subject,
+        key: &Key,
+    ) -> Option<Shown> {
+        let (mut all, mut first) = (Vec::new(), None);
+        while first.is_none_or(|(len, _)| all.len() < len) {
+            let question = Question::Piece { key: key.clone(), offset: all.len() };
+            let Answer::Piece { whole, bytes } = self.ask(peer, subject, question)? else {
+                return None;
+            };
+            if *first.get_or_insert(whole) != whole || bytes.is_empty() {
+                return None;
+            }
+            all.extend_from_slice(&bytes);
+        }
+        postcard::from_bytes::<Answer>(&all).ok()?.into_shown(1)?.pop()
+    }
+
     /// Waits a moment for any changes that made these peers' rows and are still on their way, and
     /// then sets this node's rows beside them.
     pub(super) fn once_level(

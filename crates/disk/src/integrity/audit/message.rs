@@ -6,7 +6,7 @@ use meshrow_store::{Bound, Ranges, Readers};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use super::shown::{Shown, show};
+use super::shown::{Shown, show, show_whole};
 use crate::{Error, Run};
 
 /// About how many rows one comparison covers.
@@ -59,6 +59,11 @@ pub enum Question {
         keys: Vec<Key>,
         with_rows: bool,
     },
+    /// The bytes from `offset` of an encoded [`Answer::Show`] that has one whole row, of any size.
+    Piece {
+        key: Key,
+        offset: usize,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,6 +75,11 @@ pub enum Answer {
     List(Vec<(u64, Key)>),
     /// The rows, and then their encoded versions.
     Show(Vec<Shown>, Vec<Option<Vec<u8>>>),
+    Piece {
+        /// The length and hash of all the pieces. They change if the row does.
+        whole: (usize, u64),
+        bytes: bytes::Bytes,
+    },
 }
 
 impl Answer {
@@ -81,6 +91,13 @@ impl Answer {
         };
         let versions = shown.iter().map(|it| it.versions.as_ref().map(encode)).collect();
         Self::Show(shown, versions)
+    }
+
+    fn piece(&self, offset: usize) -> Option<Self> {
+        let all = postcard::to_stdvec(self).ok()?;
+        let rest = all.get(offset..)?;
+        let bytes = rest[..rest.len().min(MAX_BYTES)].to_vec().into();
+        Some(Self::Piece { whole: (all.len(), xxhash_rust::xxh3::xxh3_64(&all)), bytes })
     }
 
     /// Gives `None` unless it shows this many keys.
@@ -175,6 +192,9 @@ pub fn answer(
         Question::List { after, until, buckets } => {
             list(readers, subject, (&after, &until), buckets)?.map(Answer::List)
         }
+        Question::Piece { key, offset } => run
+            .on_writer(move |writer| Ok(show_whole(&mut writer.replica, subject, key)))?
+            .and_then(|shown| Answer::showing(shown).piece(offset)),
         Question::Show { keys, with_rows } => run
             .on_writer(move |writer| Ok(show(&mut writer.replica, subject, &keys, with_rows)))?
             .map(Answer::showing),

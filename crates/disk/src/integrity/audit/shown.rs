@@ -151,6 +151,11 @@ pub fn show(
     inspect(replica, subject, keys, |_, _, shown| fit(shown, &mut room))
 }
 
+/// For a peer that fetches it in pieces.
+pub fn show_whole(replica: &mut Replica, subject: Subject, key: Key) -> Option<Vec<Shown>> {
+    inspect(replica, subject, &[key], |_, _, _| {})
+}
+
 /// Drops its row and its versions, each unless there is room for it.
 fn fit(shown: &mut Shown, room: &mut Option<usize>) {
     let mut takes =

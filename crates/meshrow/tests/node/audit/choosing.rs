@@ -67,6 +67,17 @@ fn a_choice_replaces_every_wrong_row_of_a_large_table() {
 }
 
 #[test]
+fn a_choice_replaces_rows_that_are_larger_than_a_frame() {
+    let fleet = filled(3, 4);
+    fleet.n(0).write("UPDATE items SET value = hex(randomblob(id * 1500000)) WHERE id > 1").ok();
+    fleet.converge();
+    damage(&fleet, &[1], "UPDATE items SET value = 'wrong'");
+    await_refusals(&fleet, &[1]);
+    assert_eq!(choose(&fleet.n(0), "n2")["nodes"][0]["rows"], 4);
+    assert_eq!(fleet.n(0).get("/v1/verify").ok()["identical"], true);
+}
+
+#[test]
 fn a_chosen_row_still_wins_over_an_older_write() {
     let fleet = filled(5, 1);
     let (writer, damaged, apart) = (fleet.n(0), fleet.n(1), fleet.n(4));

@@ -18,3 +18,4 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Waste | 13 of 900 nodes took a snapshot during a retry loop, though they had never been away. | [bad hour](../bad-hour-again.md#no-stampede) |
 | Delay | Beside two slow writes, a PostgreSQL block with a slow statement took 0.5 to 0.6 s to commit, and 0.05 to 0.18 s before it reused its effects. It seems to wait for one of them to end. | [running once](../running-once.md) |
 | Hang | After a flood, a node whose storage recovered behind a one-way link got no new rows until the heal. | [one-way links](lost_push_on_one_way_link_stalls_origin.md) |
+| Delay | After a heal, one node of a side got the rows without a snapshot while its neighbour merged one. A test fails now and then for that. | [checks](../checks-of-0.6.0.md#a-test-that-fails-now-and-then) |

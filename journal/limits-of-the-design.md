@@ -19,6 +19,7 @@ In one of them, a promise demands the very act that is wrong in the other. Where
 | [Force while a voter is only down](#force) | Proved | Force first names the silent. Both sides report the fork | As for any fork | Processes |
 | [All copies of a strict write are retired or rolled back](#a-strict-write-loses-its-copies) | Proved for a return after pruning. **Not proved** for an earlier one | Status counts stranded writes | Stranded writes | Existing tests, read |
 | [A disk is replaced while other holders are cut off](#a-replaced-disk) | Proved | Status names the old disk. The token does not pass | The write arrives later | Processes |
+| [An update misses the undo of its row's insert](#an-update-that-misses-an-undo) | Proved. That the reply does not look for such updates is a trade-off | History lists the update | Undoing the undo restores the row with it | The real undo, in a staged history |
 | [A program reads `data.db` itself](#a-program-reads-the-file) | Proved | Nothing can reach that program | Nothing is displaced | Existing tests, read |
 | [A read through a second name](#a-read-through-a-second-name) | Proved, while proper readers may read a stopped node's file and stay connected through a start | Every read of that program fails once the node runs | Nothing is displaced | Existing tests, read |
 | [All clocks freeze](#frozen-clocks) | Proved | Staleness counts the freeze from the next answer | Nothing is displaced | Existing tests, read |
@@ -101,6 +102,26 @@ This covers only a return after pruning. A retired disk that returns sooner has 
 
 In one history the old disk showed a write from a member that is now silent. In the other there was no such write, and that member is destroyed. The empty node hears the same, and must join in the second.
 Nor may the old disk hold a write back until others have it, since cut-off nodes must show their own writes and each other's.
+
+## An update that misses an undo
+
+Node A undoes an insert, and so deletes its row. However often A asks node B, some answer is the last before A commits. Let the link be cut just after that answer, and take three histories.
+
+| | A | B |
+|---|---|---|
+| 1 | Commits | Writes nothing |
+| 2 | Crashes before its commit | Updates the row |
+| 3 | Commits | Updates the row |
+
+A cannot tell the third from the first, where it must delete the row: otherwise no insert could ever be undone. B cannot tell the third from the second, where it must acknowledge the update without waiting for A (promise 10).
+So in the third, A has shown the row as deleted, and B has acknowledged an update without knowing of that. After the heal the row either stays deleted, and the update with it, or comes back by the act of a node that never learnt of its delete.
+Promise 8 forbids the second, and ranks first. A delete that yields to later updates, or a follow-up that inserts the row again, is that same revival. Only a lock on B's row would avoid the choice, and it would hold B's writes for as long as the cut lasts.
+
+This is [the rule for every delete](../docs/using/conflicts.md) and a concurrent update. An undo keeps more than a plain `DELETE` does, since it spares the row for each update up to B's last answer.
+`an_update_that_missed_the_undo_of_an_insert_fares_as_if_it_had_missed_a_plain_delete` runs both. In each, undoing the removal restores the row with B's update, so the update is displaced and not destroyed.
+
+A's reply cannot list the update, since it is the same in the first and third histories. Where no link is cut, A could ask every member once more after its commit, and list what it then finds.
+We chose not to. That would keep no update, make each undo wait for another round of the whole fleet, and give a list that the client could not take for complete.
 
 ## A program reads the file
 

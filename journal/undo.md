@@ -81,4 +81,4 @@ A small undo now costs its node's writes a round trip, which it did not before. 
 
 - Any other undo that commits meanwhile makes it plan again, even one of other rows. After ten attempts it is refused.
 - A member that needs over 0.8 s to get a marker and answer can only be forced past.
-- An update that is stamped after the undo goes with a row that the undo deletes. The follow-ups used to bring that row back.
+- An update that is stamped after the undo goes with a row that the undo deletes, as it does after any delete. [That is proved to be a limit](limits-of-the-design.md#an-update-that-misses-an-undo). The follow-ups used to bring that row back, which broke the promise that it stays deleted.

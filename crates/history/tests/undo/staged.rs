@@ -79,6 +79,33 @@ fn an_edit_is_kept_at_whichever_moment_of_the_undo_it_is_made() {
 }
 
 #[test]
+fn an_update_that_missed_the_undo_of_an_insert_fares_as_if_it_had_missed_a_plain_delete() {
+    let rows = |it: &mut World| Vec::from_iter(it.nodes.iter().map(|it| it.row(&[1.into()])));
+    for is_undo in [true, false] {
+        let mut history = History::with_a_row();
+        let mistake = history.write(0, 1, "i");
+        history.with(World::gossip);
+        let removal = match is_undo {
+            true => history.undo_now(0, (mistake, false), false).unwrap().written.unwrap(),
+            false => history.write(0, 1, "d"),
+        };
+        let inserted = history.with(rows).remove(1);
+        assert!(history.write(1, 1, "u") > removal);
+        let updated = history.with(rows).remove(1);
+        assert!(inserted.is_some() && updated.is_some() && updated != inserted);
+        history.with(World::gossip);
+        assert_eq!(history.with(rows), [None, None, None, None]);
+
+        // Taking the removal back restores the row with that update.
+        let asked = if is_undo { (mistake, true) } else { (removal, false) };
+        history.undo_now(0, asked, false).unwrap();
+        history.with(World::gossip);
+        assert_eq!(history.with(rows), vec![updated; 4]);
+        history.finish().unwrap();
+    }
+}
+
+#[test]
 fn an_edit_is_kept_that_only_a_third_member_holds_since_its_own_disk_was_rolled_back() {
     let mut history = History::with_a_row();
     let mistake = history.write(0, 0, "u");

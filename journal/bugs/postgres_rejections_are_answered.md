@@ -35,8 +35,14 @@
 
 Three refusals ended too. An element of a `varchar[]` is now a `varchar`, so an array that is built from those compares with it. An outer join can be locked if a plain comparison in `WHERE` needs its nullable side. A row that `DO NOTHING` leaves out need only be computable, since nobody sees its generated values.
 
+**Views and `VALUES`.** `1 / a` was still answered where `a` is a constant 0 of a view or of a lone row of `VALUES`. We had feared that planning every query of a view would translate each twice. But a view's query is already translated to find its columns' types, and that pass now also says whether one is a constant. Only then is the statement planned. A lone row of `VALUES`, and a query in double parentheses, now give way to their values as a `SELECT` does. A view in SQLite's dialect that computes on constants keeps its meaning.
+
+We then ran 612 statements on a node and on PostgreSQL 15: 17 sources of a zero, as a subquery, a view, a view of a view and a `WITH` query, each in 9 uses. Wherever both gave rows, those were the same. The node refused 134 with `0A000`, and answered 4 that PostgreSQL failed. It also failed 12 that PostgreSQL answers, all on a view that is only `VALUES`, which that version does not merge into its reader. The node now follows it there.
+
+**What is left is the planner's choice.** All 4 are `WHERE 1 / a > 0` on an empty subquery with `DISTINCT`. PostgreSQL moves the condition into the subquery, and then computes it. Add `OFFSET 0`, which changes no row, and it answers as the node does. Its manual promises neither: a note on `CASE`, which points to section 4.2.14, says that parts of an expression are computed at various times, and that a constant `1/0` "will usually" fail in planning ([quoted here](https://postgresql.org/message-id/30407.1455814869%40sss.pgh.pa.us)). No row has the failing value, so the answer is right by SQL's own rules. We no longer list this as a wrong answer. The reference states it, and a test holds both forms against PostgreSQL.
+
 **Cost.** Preparing a statement with such a constant runs one more small query. If the constant fails, the statement is translated again for each set of parameters. A write to a table with an index on arithmetic computes that once more, and creating the index reads the table once more.
 
-**What may remain.** No design removes this kind, so keep comparing. A bound parameter that is too long for its column fails only if a row gets it, as under PostgreSQL's generic plans. So does arithmetic on a constant column of a view or of `VALUES`: planning every query of a view would translate each twice. A new index is not checked against rows that reach its node later. An index on a cast that may fail is refused though PostgreSQL takes it, and so is locking an outer join whose filter needs the nullable side in a less plain way.
+**What may remain.** No design removes this kind, so keep comparing. A bound parameter that is too long for its column fails only if a row gets it, as under PostgreSQL's generic plans. A new index is not checked against rows that reach its node later. An index on a cast that may fail is refused though PostgreSQL takes it, and so is locking an outer join whose filter needs the nullable side in a less plain way.
 
 **Tests.** The module `rejections`, in the PostgreSQL suite.

@@ -208,11 +208,35 @@ const LOCKED: Cases = &[
     ("SELECT id FROM t FULL JOIN p ON n = id WHERE b > 0 FOR UPDATE", "0A000"),
 ];
 
-/// The node answers these.
-const MISSED: Cases = &[
+const VIEWS_AND_VALUES: Cases = &[
     ("CREATE VIEW w AS SELECT 0 AS a; SELECT 1 / a FROM w WHERE false", "22012"),
+    ("CREATE VIEW w AS SELECT id, 0 AS a FROM t; SELECT 1 / a FROM w WHERE id = 9", "22012"),
+    ("CREATE VIEW w AS SELECT 'x' AS a; SELECT a::int FROM w WHERE false", "22P02"),
+    (
+        "CREATE VIEW w AS SELECT 0 AS a; CREATE VIEW x AS SELECT * FROM w; SELECT 1 / a FROM x, t WHERE id = 9",
+        "22012",
+    ),
+    ("CREATE VIEW w (a) AS SELECT 0; UPDATE t SET f = 1 / a FROM w WHERE id = 9", "22012"),
+    ("CREATE VIEW w AS SELECT 0 AS a; SELECT CASE a WHEN 0 THEN 0 ELSE 1 / a END FROM w", "0"),
+    ("CREATE VIEW w AS SELECT 0 AS a LIMIT 1; SELECT 1 / a FROM w WHERE false", ""),
+    ("CREATE VIEW w AS SELECT 0 AS a; SELECT 1 / a IS NULL FROM t LEFT JOIN w ON id = 9", "t"),
     ("SELECT 1 / a FROM (VALUES (0)) q (a) WHERE false", "22012"),
+    ("SELECT b + 1 FROM (VALUES (0, 2147483647)) q (a, b), t WHERE id = 9", "22003"),
+    ("WITH q (a) AS (VALUES (0)) SELECT 1 / a FROM q WHERE false", "22012"),
+    ("SELECT 1 / a FROM ((VALUES (0))) q (a) WHERE false", "22012"),
+    ("SELECT 1 / a FROM ((SELECT 0 AS a)) q WHERE false", "22012"),
+    ("SELECT 1 / b FROM (VALUES (0, 1)) q (a, b) WHERE a = 0 OR 1 / a > 0", "1"),
+    ("CREATE VIEW w (a) AS VALUES (0); SELECT 1 / a FROM w WHERE false", ""),
+    ("SELECT 1 / a FROM (VALUES (0), (0)) q (a) WHERE false", ""),
+    ("SELECT 1 / a FROM (VALUES (0) LIMIT 1) q (a) WHERE false", ""),
+    ("SELECT 1 / a IS NULL FROM t LEFT JOIN (VALUES (0)) q (a) ON id = 9", "t"),
 ];
+
+/// Two ways to write one query. PostgreSQL 15 fails the first, whose condition its planner moves
+/// into the subquery, and answers the second.
+const MOVED: &str =
+    "SELECT count(*) FROM (SELECT DISTINCT id, 0 AS a FROM t WHERE id = 9) q WHERE 1 / a > 0";
+const UNMOVED: &str = "SELECT count(*) FROM (SELECT DISTINCT id, 0 AS a FROM t WHERE id = 9 OFFSET 0) q WHERE 1 / a > 0";
 
 #[test]
 fn bad_arithmetic_on_a_subquerys_constant_column_fails_though_no_row_needs_it() {
@@ -220,11 +244,17 @@ fn bad_arithmetic_on_a_subquerys_constant_column_fails_though_no_row_needs_it() 
 }
 
 #[test]
-#[should_panic(expected = "each was answered")]
-fn known_issue_that_a_constant_column_of_a_view_or_of_values_fails_only_for_a_row() {
+fn bad_arithmetic_on_a_constant_column_of_a_view_or_of_values_fails_though_no_row_needs_it() {
     let (_cluster, mut client) = start();
-    let is_answered = |(sql, _): &(&str, &str)| client.simple(sql).is_ok();
-    assert!(!MISSED.iter().all(is_answered), "each was answered");
+    check(&mut client, VIEWS_AND_VALUES);
+    let own = "SET meshrow.dialect = sqlite; CREATE VIEW own AS SELECT 1 / 0 AS a, 2 AS b";
+    client.simple(&format!("{own}; RESET meshrow.dialect")).unwrap();
+    check(&mut client, &[("SELECT a IS NULL, 4 / b FROM own", "t|2")]);
+}
+
+#[test]
+fn a_condition_that_postgresql_may_move_into_a_subquery_gives_the_right_rows() {
+    check(&mut start().1, &[(MOVED, "0"), (UNMOVED, "0")]);
 }
 
 #[test]
@@ -345,9 +375,10 @@ fn the_expected_rejections_are_those_of_postgresql() {
             NAMED_EXCLUDED,
             UNSEEN,
             LOCKED,
-            MISSED,
+            VIEWS_AND_VALUES,
         ])
         .for_each(|cases| check(&mut client, cases));
+    check(&mut client, &[(MOVED, "22012"), (UNMOVED, "0")]);
 }
 
 #[test]

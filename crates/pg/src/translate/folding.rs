@@ -55,6 +55,13 @@ impl Folding {
         self.constants.split_off(mark.constants)
     }
 
+    /// Takes what was found in a view that SQLite runs as it is written. If that computes on
+    /// constants, it is in SQLite's dialect, where PostgreSQL's errors do not apply.
+    pub fn note_view(&mut self, view: &Folding) {
+        let has_constant_column = view.constant_results > 0 || view.has_constant_column;
+        self.has_constant_column |= has_constant_column && view.constants.is_empty();
+    }
+
     /// Keeps it with the guards that hold here.
     pub fn note(&mut self, mut constant: Constant) {
         let known = Vec::from_iter(self.guards.iter().flatten().map(String::as_str)).join(" AND ");

@@ -133,7 +133,7 @@ impl Translator<'_> {
         let has_clauses = query.limit_clause.is_some() || query.fetch.is_some() || !with.is_empty();
         let mut select = match &*query.body {
             SetExpr::Select(select) => deeper(|| self.select(select, keys, &query.locks, results))?,
-            body if keys.is_empty() && !has_clauses => self.body(body)?,
+            body if keys.is_empty() && !has_clauses => self.planned_body(body, results)?,
             body => {
                 let select = self.body(body)?;
                 let mut select = self.wrap(select);
@@ -158,26 +158,17 @@ impl Translator<'_> {
     }
 
     fn body(&mut self, body: &SetExpr) -> Result<Select> {
+        self.planned_body(body, None)
+    }
+
+    fn planned_body(&mut self, body: &SetExpr, results: Option<Results>) -> Result<Select> {
         deeper(|| match body {
-            SetExpr::Select(select) => self.select(select, &[], &[], None),
-            SetExpr::Query(query) => self.query(query),
-            SetExpr::Values(values) => {
-                clauses::check_values(values)?;
-                let rows =
-                    self.unified_rows(values.rows.iter().map(|row| &row.content[..]), false)?;
-                let alias = self.alias();
-                let column = |(at, term): (usize, &Term)| {
-                    let name = format!("column{}", at + 1);
-                    let value = Term::new(format!("{alias}.{name}"), term.kind);
-                    Column::new(name, value.padded(term.padding))
-                };
-                let columns = rows[0].iter().enumerate().map(column).collect();
-                let rows: Vec<_> = rows.iter().map(|row| list(row, nameless)).collect();
-                Ok(Select::new(
-                    columns,
-                    format!(" FROM (VALUES ({})) AS {alias}", rows.join("), (")),
-                ))
+            SetExpr::Select(select) => self.select(select, &[], &[], results),
+            SetExpr::Query(query) => {
+                self.expect_results(results);
+                self.query(query)
             }
+            SetExpr::Values(values) => self.values_query(values, results),
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 if matches!(**right, SetExpr::SetOperation { .. }) {
                     self.differs(|| "INTERSECT after UNION or EXCEPT".into());
@@ -192,6 +183,34 @@ impl Translator<'_> {
             SetExpr::Table(_) => unsupported("TABLE as a query"),
             _ => unsupported("a write inside WITH"),
         })
+    }
+
+    /// PostgreSQL plans a lone row as it does a `SELECT` of those values.
+    fn values_query(&mut self, values: &ast::Values, results: Option<Results>) -> Result<Select> {
+        clauses::check_values(values)?;
+        let mut parts = Vec::new();
+        let rows = match &values.rows[..] {
+            [row] => {
+                let mut terms = Vec::new();
+                for expr in &row.content {
+                    let (mark, cell) = (self.mark(), std::slice::from_ref(expr));
+                    terms.extend(self.unified_rows([cell].into_iter(), false)?.concat());
+                    parts.push(self.set_aside(mark, terms.last()));
+                }
+                vec![terms]
+            }
+            rows => self.unified_rows(rows.iter().map(|row| &row.content[..]), false)?,
+        };
+        let alias = self.alias();
+        let column = |(at, term): (usize, &Term)| {
+            let name = format!("column{}", at + 1);
+            let value = Term::new(format!("{alias}.{name}"), term.kind).padded(term.padding);
+            Column { part: parts.get(at).copied().flatten(), ..Column::new(name, value) }
+        };
+        let mut columns: Vec<_> = rows[0].iter().enumerate().map(column).collect();
+        self.plan_results(&mut columns, results);
+        let rows: Vec<_> = rows.iter().map(|row| list(row, nameless)).collect();
+        Ok(Select::new(columns, format!(" FROM (VALUES ({})) AS {alias}", rows.join("), ("))))
     }
 
     fn combine(

@@ -101,6 +101,7 @@ impl<'a> Translator<'a> {
         inner.view_kinds = std::mem::take(&mut self.view_kinds);
         let kinds: Arc<[Kind]> =
             deeper(|| inner.kinds_of(query_of(&tokens))).unwrap_or_default().into();
+        self.folding.note_view(&inner.folding);
         self.view_kinds = inner.view_kinds;
         self.view_kinds.insert(view.name.clone(), kinds.clone());
         kinds

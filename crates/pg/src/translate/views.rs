@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use meshrow_schema::lexer::{Token, outermost, tokenize};
 use meshrow_schema::{View, quote, with_plain_clock};
-use sqlparser::ast::Statement;
+use sqlparser::ast::{SetExpr, Statement};
 
 use super::expressions::deeper;
 use super::mends::calls;
@@ -172,7 +172,13 @@ impl<'a> Translator<'a> {
             (replace(&mut self.reading, &STORED), replace(&mut self.is_stored, true));
         let select = deeper(|| {
             parser::with_statement(source, query, |statement, _| match statement {
-                Statement::Query(query) => self.table_query(query),
+                Statement::Query(query) => self.table_query(query).map(|mut select| {
+                    // PostgreSQL 15 computes a view that is only `VALUES` apart from its reader.
+                    if matches!(*query.body, SetExpr::Values(_)) {
+                        self.optional(|it| it.plan_results(&mut select.columns, None));
+                    }
+                    select
+                }),
                 _ => unsupported("this kind of query"),
             })
         });

@@ -8,13 +8,15 @@ use meshrow_store::{MEMBERS_TABLE, MemberRow};
 
 /// No replicated table reaches it.
 pub const MEMBERS: TableId = TableId::MAX;
-const COLUMNS: [(&str, &str); 6] = [
+const COLUMNS: [(&str, &str); 8] = [
     ("name", "TEXT"),
     ("region", "TEXT"),
     ("address", "TEXT"),
     ("id", "TEXT"),
     ("voter", "BOOLEAN"),
     ("alive", "BOOLEAN"),
+    ("self", "BOOLEAN"),
+    ("rtt_ms", "INTEGER"),
 ];
 /// The name comes first because joins go by it. It is not unique by itself.
 const KEY: [u32; 2] = [0, 3];
@@ -28,7 +30,7 @@ pub fn add_to(catalog: &mut Catalog) {
         id,
         name: name.into(),
         declared_type: declared_type.into(),
-        not_null: name != "alive",
+        not_null: !["alive", "rtt_ms"].contains(&name),
         default: None,
         first_default: None,
         generated: None,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::engine::{Engine, Goal, HandedOver, Now, State, Status, report_period};
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, FleetId, MemberId, Micros, OriginId};
-use crate::overlay::Clocks;
+use crate::overlay::{Clocks, Peer};
 use crate::replica::trust::DiskTrust;
 use crate::timeline::Doubt;
 use crate::token::Token;
@@ -113,6 +113,17 @@ impl Engine {
     /// Whether that has caught up with every member since this node started or was cut off.
     pub fn has_judged_members(&self, staleness: Option<Micros>) -> bool {
         self.liveness.has_judged_all(staleness)
+    }
+
+    /// Every other node that this one knows of.
+    pub fn peers(&self) -> Vec<Peer> {
+        self.node.overlay.peers()
+    }
+
+    /// Measures the round trip to a peer, for [`Engine::peers`].
+    pub fn ping(&mut self, now: Micros, peer: Address) {
+        self.node.overlay.probe(now, peer);
+        self.settle(now);
     }
 
     /// Tells a new engine whom the last one knew to be dead. They stay so until they answer.

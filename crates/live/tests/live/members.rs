@@ -15,6 +15,8 @@ fn random_members(rng: &mut fastrand::Rng) -> Vec<MemberRow> {
         id: id.to_string(),
         voter: id < 3,
         alive: rng.choice([Some(true), Some(true), Some(false), None]).unwrap(),
+        is_self: id == 0,
+        rtt_ms: rng.choice([Some(1), Some(1), Some(80), None]).unwrap(),
     };
     let mut members: Vec<_> = (0..6).map(member).collect();
     members.retain(|_| rng.u8(..8) > 0);

@@ -78,3 +78,23 @@ fn a_region_that_is_cut_off_keeps_the_dead_that_it_knew_and_judges_its_neighbour
     fleet.start("n3").unwrap();
     eventually("and so does the return", || node.rows(DEAD) == json!([["n1"]]));
 }
+
+#[test]
+fn a_node_knows_itself_and_how_far_each_region_is() {
+    // The overlay pings only a few peers of so many.
+    let fleet = TestFleet::up(14, 4);
+    let node = fleet.n(5);
+    assert_eq!(
+        node.rows("SELECT name, rtt_ms FROM meshrow_members WHERE self"),
+        json!([["n5", 0]])
+    );
+    let measured = "SELECT count(*) FROM meshrow_members WHERE rtt_ms > 0";
+    eventually("all are measured", || node.rows(measured) == json!([[13]]));
+    // A busy machine can only lengthen a round trip.
+    let home = fleet.node("n5").unwrap().region;
+    let rows = node.rows("SELECT region, rtt_ms FROM meshrow_members WHERE NOT self");
+    for row in rows.as_array().unwrap() {
+        let least = 2 * meshrow_geo::delay(&home, row[0].as_str().unwrap()).unwrap().as_millis();
+        assert!(u128::from(row[1].as_u64().unwrap()) >= least, "{row} is under {least} ms");
+    }
+}

@@ -54,7 +54,15 @@ impl Link {
         &self,
         look: impl FnOnce(&Running) -> T + Send + 'static,
     ) -> Option<T> {
-        self.ask(|running, reply| drop(reply.send(look(running)))).await
+        self.call(|running| look(running)).await
+    }
+
+    /// The same for a call that may give the engine work.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Running) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.ask(|running, reply| drop(reply.send(call(running)))).await
     }
 
     /// Whether enough other members synced the transaction and the position in time, and how many did.

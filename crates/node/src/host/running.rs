@@ -7,7 +7,7 @@ use std::time::Duration;
 use meshrow_core::consensus::Refusal;
 use meshrow_core::control::Control;
 use meshrow_core::engine::{Engine, Event, Now, Reached};
-use meshrow_core::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
+use meshrow_core::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND};
 use meshrow_core::timeline::Timeline;
 use meshrow_disk::Run;
 use tokio::sync::oneshot;
@@ -98,6 +98,10 @@ impl Running {
 
     pub fn has_judged_members(&self) -> bool {
         self.engine.has_judged_members(self.engine.staleness(self.clock.now()))
+    }
+
+    pub fn ping(&mut self, peers: &[Address]) {
+        peers.iter().for_each(|peer| self.engine.ping(self.clock.steady(), *peer));
     }
 
     pub fn clock_warnings(&self) -> Vec<String> {

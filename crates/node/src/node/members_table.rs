@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use meshrow_core::ids::MemberId;
+use meshrow_core::overlay::Peer;
 use meshrow_store::{MemberRow, set_members};
 
 use super::{Node, unblock};
@@ -25,6 +26,7 @@ pub(crate) struct Sighting {
     rows: Vec<MemberRow>,
     dead: BTreeSet<MemberId>,
     has_judged_all: bool,
+    peers: Vec<Peer>,
 }
 
 /// When the table last had a verdict on every member.
@@ -43,7 +45,7 @@ impl Sighting {
         // otherwise the last to start hides the others.
         let mut members: Vec<_> = fleet_state.members().collect();
         let rank = |id| liveness.get(&id).map_or(1, |is_alive| 2 * u8::from(*is_alive));
-        members.sort_by_key(|(id, member)| (rank(*id), member.started));
+        members.sort_by_key(|(id, member)| (*id == running.member, rank(*id), member.started));
         let by_name: BTreeMap<_, _> =
             members.into_iter().map(|it| (&it.1.member_info.name, it)).collect();
         let rows = by_name.into_values().map(|(id, member)| MemberRow {
@@ -53,10 +55,17 @@ impl Sighting {
             id: id.to_string(),
             voter: fleet_state.voters().contains(&id),
             alive: liveness.get(&id).copied(),
+            is_self: id == running.member,
+            rtt_ms: None,
         });
         let dead = liveness.iter().filter(|(_, is_alive)| !**is_alive).map(|(id, _)| *id);
         let has_judged_all = running.has_judged_members();
-        Self { rows: rows.collect(), dead: dead.collect(), has_judged_all }
+        Self {
+            rows: rows.collect(),
+            dead: dead.collect(),
+            has_judged_all,
+            peers: running.engine.peers(),
+        }
     }
 
     fn forget_the_living(&mut self) {
@@ -66,7 +75,12 @@ impl Sighting {
 }
 
 impl Node {
-    pub(crate) fn show_members(&self, sighting: Sighting) {
+    pub(crate) fn show_members(&self, mut sighting: Sighting) {
+        let distances = self.0.distances.lock();
+        for row in &mut sighting.rows {
+            row.rtt_ms = if row.is_self { Some(0) } else { distances.millis(&row.region) };
+        }
+        drop(distances);
         if set_members(sighting.rows) {
             self.0.live.members_changed();
         }
@@ -101,7 +115,12 @@ impl Node {
                 Ok(Some(latest)) => sighting = latest,
                 _ => sighting.forget_the_living(),
             }
+            let pinged = self.0.distances.lock().survey(&std::mem::take(&mut sighting.peers));
             self.show_members(sighting.clone());
+            if !pinged.is_empty() {
+                let ping = self.0.engine.call(move |running| running.ping(&pinged));
+                let _ = tokio::time::timeout(PATIENCE, ping).await;
+            }
             if sighting.dead != saved && !sighting.rows.is_empty() {
                 let (path, dead) = (self.0.config.dir.join(DEAD_FILE), sighting.dead.clone());
                 if let Ok(Ok(())) = unblock(move || Ok(save(&path, &dead))).await {

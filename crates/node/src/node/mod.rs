@@ -7,6 +7,7 @@ mod cancel;
 mod changes;
 mod choice;
 mod decree;
+mod distances;
 mod eviction;
 mod figures;
 mod handover;
@@ -104,6 +105,7 @@ struct Shared {
     figures: figures::Figures,
     last_view: status::LastView,
     judged: parking_lot::Mutex<members_table::Judged>,
+    distances: parking_lot::Mutex<distances::Distances>,
     /// The warning about the last peer heard from another fleet or fork, and its time.
     estranged: parking_lot::Mutex<Option<(String, Instant)>>,
 }
@@ -144,6 +146,7 @@ impl Node {
             figures: figures::Figures::default(),
             last_view: status::LastView::default(),
             judged: Default::default(),
+            distances: Default::default(),
             estranged: Default::default(),
         }))
     }

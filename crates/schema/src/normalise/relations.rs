@@ -16,7 +16,8 @@ use crate::{Affinity, Catalog, Table, TypeName};
 
 /// The node's table of members, as SQLite is told of it.
 pub const MEMBERS_COLUMNS: &std::ffi::CStr =
-    c"CREATE TABLE x (name TEXT, region TEXT, address TEXT, id TEXT, voter BOOLEAN, alive BOOLEAN)";
+    c"CREATE TABLE x (name TEXT, region TEXT, address TEXT, id TEXT, voter BOOLEAN, alive BOOLEAN, \
+      self BOOLEAN, rtt_ms INTEGER)";
 
 #[derive(Clone)]
 pub(super) struct Column {

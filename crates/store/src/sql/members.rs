@@ -35,6 +35,9 @@ pub struct MemberRow {
     pub voter: bool,
     /// `None` while this node cannot tell.
     pub alive: Option<bool>,
+    pub is_self: bool,
+    /// The round trip to its region, once that has been measured.
+    pub rtt_ms: Option<u32>,
 }
 
 /// Replaces the table's rows, and says whether they changed.
@@ -138,11 +141,14 @@ unsafe impl VTabCursor for Cursor {
     }
 
     fn column(&self, context: &mut Context, column: c_int) -> Result<()> {
-        let MemberRow { name, region, address, id, voter, alive } = &self.rows[self.left.start];
+        let MemberRow { name, region, address, id, voter, alive, is_self, rtt_ms } =
+            &self.rows[self.left.start];
         match column {
             0..4 => context.set_result([name, region, address, id][column as usize].as_str()),
             4 => context.set_result(*voter),
-            _ => context.set_result(*alive),
+            5 => context.set_result(*alive),
+            6 => context.set_result(*is_self),
+            _ => context.set_result(*rtt_ms),
         }
     }
 

@@ -46,6 +46,7 @@ pub(crate) mod state {
 const BY_WORDS: &[(&str, &str)] = &[
     ("UNIQUE constraint failed", "23505"),
     ("NOT NULL constraint failed", "23502"),
+    ("FOREIGN KEY constraint failed", "23503"),
     ("CHECK constraint failed", "23514"),
     ("cannot store", state::TYPE_MISMATCH),
     ("datatype mismatch", state::TYPE_MISMATCH),

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `plan`, `scratch`, `inspect` | Trying DDL on an empty copy of the schema |
 //! | `rules`, `expression`, `sizes` | Which DDL is refused, and why |
+//! | `options`, `leases` | A table's options, and the tables that leases need |
 //! | `forms`, `normalise` | Converting times, UUIDs and booleans to their stored forms |
 //! | `oldest`, `guards`, `loadable` | Keeping the file and its dumps readable by older versions of SQLite |
 //! | `lexer`, `syntax`, `text` | Tokenising SQL, and finding the parts of DDL |
@@ -26,11 +27,13 @@ mod fit;
 mod forms;
 mod guards;
 mod inspect;
+pub mod leases;
 pub mod lexer;
 mod loadable;
 mod names;
 mod normalise;
 mod oldest;
+mod options;
 mod plan;
 mod postgres;
 mod released;

@@ -57,7 +57,8 @@ pub(crate) fn check_clauses(definition: Tokens) -> Result<(), Error> {
     if has_words(definition, &["REFERENCES"]) {
         refuse!(
             "a foreign key cannot be enforced, since one node may delete a parent while another \
-             adds its child. Remove REFERENCES, and join on the column"
+             adds its child. Remove REFERENCES, and join on the column. Only a new table's lease can \
+             have it, as REFERENCES meshrow_leases ON DELETE CASCADE"
         );
     }
     for action in ["REPLACE", "IGNORE", "FAIL", "ROLLBACK"] {

@@ -138,6 +138,10 @@ impl<'t> Reader<'t> {
             match kind {
                 "TABLE" if !starts_with(rest, &["AS"]) => self
                     .define(&items(group(rest)?))
+                    // The planner reads the options.
+                    .and_then(
+                        |()| if eat(rest, &["WITH"]) { group(rest).map(drop) } else { Ok(()) },
+                    )
                     .and_then(|()| end(rest))
                     .and_then(|()| self.check_key_name()),
                 "INDEX" if eat(rest, &["ON"]) => self.index(rest),

@@ -1,6 +1,7 @@
 //! Turns DDL into a [`Change`] by rehearsing it on an empty copy of the schema.
 
 pub(crate) mod columns;
+mod mortal;
 mod preview;
 mod readers;
 mod renewal;
@@ -22,7 +23,7 @@ use crate::rules::{self, Judge, Rewrites};
 use crate::scratch::Scratch;
 use crate::sizes::Sizes;
 use crate::syntax::{Cursor, IndexSyntax, TableSyntax, Tokens, has_words};
-use crate::{Catalog, Change, Error, Table, View, forms, inspect, oldest, quote};
+use crate::{Catalog, Change, Error, Table, View, forms, inspect, oldest, options, quote};
 
 const MAX_DDL_BYTES: usize = 2 << 20;
 const MAX_STATEMENTS: usize = 5_000;
@@ -183,16 +184,28 @@ impl Draft {
                  each node. Create the table, then run INSERT … SELECT in a transaction"
             );
         }
+        if kind == "TABLE"
+            && let Some(sql) = options::stored(tokens)?
+        {
+            return self.statement(&sql, &tokenize(&sql), exempt);
+        } else if self.create_for_leases(&name, tokens, exempt(&name))? {
+            return Ok(());
+        }
         if if_absent && self.conn.prepare(exists)?.exists([&name])? {
             return Ok(self.conn.execute(&render(tokens), []).map(drop)?);
         }
         let sql = || if kind == "VIEW" { View::rendered(source, tokens) } else { render(tokens) };
         match kind {
-            "TABLE" if exempt(&name) => self.create_exempt_table(tokens, name),
+            "TABLE" if exempt(&name) => {
+                self.create_exempt_table(tokens, name.clone())?;
+                self.provide_for_leases(&name)
+            }
             _ if exempt(&name) => self.run(sql(), None, None),
             "TABLE" => {
                 let columns = TableSyntax::parse(tokens).map(|it| it.columns).unwrap_or_default();
-                self.create_table(&forms::constrain(tokens, &columns)?, name)
+                self.create_table(&forms::constrain(tokens, &columns)?, name.clone())?;
+                mortal::check_options(self.table(&name)?)?;
+                self.provide_for_leases(&name)
             }
             "INDEX" => self.create_index(tokens, &name),
             _ => self.create_view(sql(), name),
@@ -316,6 +329,7 @@ impl Draft {
             (_, to) if is_tables => {
                 after = to?;
                 rules::check_name(&after)?;
+                mortal::check_free(&after)?;
                 Alteration::Rename { column: None, to: after.clone() }
             }
             (Some(_), Ok(column)) => {
@@ -344,6 +358,7 @@ impl Draft {
     fn add_column(&mut self, sql: &str, name: String, start: usize) -> Result<(), Error> {
         let column = &tokenize(sql)[start..];
         rules::check_clauses(column)?;
+        options::check_added(column)?;
         self.check_size(&name, column)?;
         if has_words(column, &["UNIQUE"]) {
             refuse!("{}", rules::NO_UNIQUE);
@@ -440,6 +455,7 @@ impl Draft {
     }
 
     fn finish(mut self) -> Result<(Change, Catalog), Error> {
+        self.finish_mortal_tables()?;
         self.finish_views()?;
         self.note_doubts()?;
         let mut seen = BTreeSet::new();

@@ -9,6 +9,7 @@ mod files;
 mod guards;
 mod names;
 mod oldest;
+mod options;
 mod poison;
 mod readers;
 mod refusals;

@@ -83,6 +83,11 @@ impl Node {
                          format 4. First start every member on this release, or retire it";
             return Err(ApiError::new(Code::Conflict, error));
         }
+        if change.uses_options() && !self.0.disk.with_fleet_state(FleetState::has_format_6) {
+            let error = "nothing changed: leases and table options need the fleet's format 6. First \
+                         start every member on this release, or retire it";
+            return Err(ApiError::new(Code::Conflict, error));
+        }
         change.nonce = fastrand::u64(..);
         Ok(Plan::Change { base, change })
     }

@@ -1,4 +1,4 @@
-# A backup holds deleted values in saved replies
+# A backup held deleted values in saved replies
 
 **Found by** a search of every byte of a backup, after [joiners were found to get them](early_joiner_keeps_deleted_values.md).
 
@@ -6,4 +6,8 @@
 
 **Cause.** A backup copies every page in use, and the saved replies are in the same file as the tables.
 
-**Not fixed.** A joiner's image is made from a fork without the replies, and a backup could be too. First check what a restored fleet then answers to a retry. There is no test yet.
+**Fix.** A backup is made from a fork in which each reply that has rows or column names has lost its results. A column's name is the text of its expression, so it can quote a value too. The key, the hash of the statements and the token stay. A retry after a restore gets 409 with that token, as for a reply that was too large to keep. Replies that have only counts stay whole.
+
+**Why not drop the replies, as a joiner's image does.** Most restores drop them anyway. But a backup that is restored beside the log that continues it keeps them, and they are then that node's only record of its earlier keys. Without them it would have to refuse all bare keys for a day, and only a note in the file would stand between a retry and a second run. With the keys there is nothing to prove.
+
+**Test.** `a_backup_has_no_value_that_a_keyed_write_returned_and_its_node_runs_none_of_them_again`.

@@ -6,9 +6,9 @@ use std::io::{self, Read, Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use meshrow_store::Blanked;
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::client::replies::leaving::without_rows;
 use crate::snapshot::{Moment, check_room};
 use crate::{Error, Run};
 
@@ -18,6 +18,7 @@ const READ_BYTES: usize = 256 << 10;
 const TRAILER_BYTES: u64 = 32;
 /// Fields of a SQLite file's header.
 const JOURNAL_MODE: Range<usize> = 18..20;
+const CHANGE_COUNTS: [Range<usize>; 2] = [24..28, 92..96];
 const FORMAT_AT: usize = 60;
 const APPLICATION_ID_AT: usize = 68;
 /// The last format whose backups had no checksum.
@@ -34,14 +35,20 @@ impl Run {
         check_room(&scratch, self.shared.stats.lock().db_bytes)?;
         let (mut file, mut hash) = (tempfile::tempfile_in(&scratch)?, Xxh3::new());
         let (pages, mut bytes) = (Moment::take(self)?.pages, vec![0; READ_BYTES]);
-        let blanked = Blanked::new(pages.clone())?;
-        for offset in (0..pages.bytes()).step_by(READ_BYTES) {
-            bytes.truncate((pages.bytes() - offset).min(READ_BYTES as u64) as usize);
+        let blanked = without_rows(pages.clone(), &scratch)?;
+        for offset in (0..blanked.bytes()).step_by(READ_BYTES) {
+            bytes.truncate((blanked.bytes() - offset).min(READ_BYTES as u64) as usize);
             // Damage raises the alarm, on which the scrub acts.
             blanked.read(offset, &mut bytes)?;
             if offset == 0 {
                 // Without a write-ahead log, reading a backup leaves no files beside it.
                 bytes[JOURNAL_MODE].fill(1);
+                // A fork counts from 1, which `import` would take for a fresh copy that has no checksum.
+                let mut first = vec![0; pages.page_bytes() as usize];
+                pages.read(0, &mut first)?;
+                CHANGE_COUNTS
+                    .into_iter()
+                    .for_each(|at| bytes[at.clone()].copy_from_slice(&first[at]));
             }
             hash.update(&bytes);
             file.write_all(&bytes)?;

@@ -13,14 +13,14 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::Address;
 use meshrow_core::mapped;
 use meshrow_core::transfer::{CHUNK_BYTES, ImageId, Manifest, Message, Route};
-use meshrow_store::{Blanked, Database, PageSnapshot};
+use meshrow_store::{Blanked, PageSnapshot};
 
 use super::chunk_spool::Packer;
 use super::moment::Moment;
 use super::spare::Spare;
 use super::{Context, Input};
 use crate::Error;
-use crate::client::replies;
+use crate::client::replies::leaving::without_replies;
 
 /// How much of the log goes along, so that the receiver can serve peers that are a little behind.
 const RECENT_LOG: usize = 4 << 20;
@@ -106,23 +106,13 @@ fn begin(context: &Context, id: ImageId, with_log: bool) -> Result<(Plain, Manif
     let Moment { pages, fleet_state, .. } = Moment::take(context.run)?;
     let (blanked, tail) = match with_log {
         true => (Blanked::new(pages.clone())?, recent_log(context.log, &fleet_state)),
-        false => (without_replies(context, pages.clone())?, Vec::new()),
+        false => (without_replies(pages.clone(), &context.dir.scratch())?, Vec::new()),
     };
     let (db_bytes, total_bytes) = (blanked.bytes(), blanked.bytes() + tail.len() as u64);
     Ok((
         Plain { id, pages, blanked, tail },
         Manifest::of_pages(id, fleet_state, db_bytes, total_bytes),
     ))
-}
-
-/// A saved reply may have values that have since been deleted, and no other node has a use for it.
-fn without_replies(context: &Context, pages: Arc<PageSnapshot>) -> Result<Blanked, Error> {
-    let mut fork = Database::fork(pages, &context.dir.scratch())?;
-    fork.connection().pragma_update(None, "secure_delete", true)?;
-    fork.begin()?;
-    replies::forget_all(fork.connection())?;
-    fork.commit()?;
-    Ok(fork.into_blanked()?)
 }
 
 /// The newest encoded transactions that `fleet_state` holds, in log order, each after its length.

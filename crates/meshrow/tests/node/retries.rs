@@ -490,6 +490,41 @@ fn a_node_that_is_restored_from_its_backup_beside_its_log_runs_no_key_again() {
 }
 
 #[test]
+fn a_backup_has_no_value_that_a_keyed_write_returned_and_its_node_runs_none_of_them_again() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, home, backup) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("saved.db"));
+    // Small replies, large ones that fit a page, and ones of several pages.
+    let writes = Vec::from_iter((0..60).map(|id| {
+        let value = format!("replace(hex(zeroblob({})), '00', 'secret')", [1, 100, 2000][id % 3]);
+        node.write(&format!("INSERT INTO items VALUES ({id}, {value})")).ok();
+        let returned = if id == 0 { "value = 'secret'" } else { "value" };
+        let sql = format!("DELETE FROM items WHERE id = {id} RETURNING {returned}");
+        let key = if id % 2 == 0 { new_key() } else { format!("bare-{id}") };
+        let reply = node.write_keyed(&key, STRICT, &sql).ok();
+        (key, sql, reply)
+    }));
+    let plain = node.write_keyed("plain", STRICT, ADD).ok();
+    crate::damage::back_up(&node, &backup);
+    assert_eq!(fs::read(&backup).unwrap().windows(6).filter(|it| it == b"secret").count(), 0);
+    for (key, sql, first) in &writes {
+        assert_eq!(node.write_keyed(key, "", sql).ok()["results"], first["results"]);
+    }
+
+    // Beside the log that continues it, a backup's replies are the node's only ones.
+    node.write("INSERT INTO items VALUES (0, 'new'), (1, 'new'), (2, 'new')").ok();
+    fleet.stop("n2").unwrap();
+    fs::remove_file(home.join("data.db")).unwrap();
+    let mut restore = crate::process::meshrow("restore", &home, &[]);
+    assert!(restore.arg(&backup).status().unwrap().success());
+    fleet.start("n2").unwrap();
+    for (key, sql, _) in &writes {
+        node.write_keyed(key, "", sql).refused(409, "conflict", "has been committed already");
+    }
+    assert_eq!(node.write_keyed("plain", "", ADD).ok()["results"], plain["results"]);
+    assert_eq!(node.rows("SELECT count(*) FROM items"), json!([[4]]));
+}
+
+#[test]
 fn known_issue_a_replay_repeats_a_keyed_write_that_an_old_image_has_run_again() {
     let fleet = TestFleet::up(5, 1);
     let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));

@@ -5,6 +5,7 @@
 //! The transaction carries a hash of the key, so a disk that was rolled back learns from its peers
 //! which keys it has used. A key that is in no table runs only if the node's [`memory`] reaches back to it.
 
+pub mod leaving;
 pub mod listed;
 pub mod memory;
 pub mod released;
@@ -256,7 +257,7 @@ impl Key {
         if is_cut {
             let error = format!(
                 "the write with the Idempotency-Key {:?} has been committed already, and its reply \
-                 was too large to keep this long",
+                 was too large to keep this long, or had rows that a restored backup lacks",
                 self.text
             );
             let token = changed.then(|| written.print_token());

@@ -1,6 +1,8 @@
 //! Gives a node's own transactions their versions, stamps and dependencies.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 
@@ -33,12 +35,22 @@ pub struct Author {
     lineage: (u64, u32),
     /// The run before this one, if the disk is known to have lost nothing of it.
     whole_run: Option<OriginId>,
+    /// See [`Author::following`].
+    has_claimed: Arc<AtomicBool>,
 }
 
 impl Author {
     /// `origin` must be random and never used before.
     pub fn new(origin: OriginId) -> Self {
-        Self { origin, declared: BTreeMap::new(), pruned: 0, lineage: (0, 0), whole_run: None }
+        let (declared, has_claimed) = (BTreeMap::new(), Arc::new(true.into()));
+        Self { origin, declared, pruned: 0, lineage: (0, 0), whole_run: None, has_claimed }
+    }
+
+    /// Set this flag before a client hears the outcome of a linearizable write. The next plain write then depends on
+    /// the node's last bundle, so that no node shows it first. So does a run's first write.
+    pub fn following(self, has_claimed: Arc<AtomicBool>) -> Self {
+        has_claimed.store(true, SeqCst);
+        Self { has_claimed, ..self }
     }
 
     /// Makes this origin's start record that the disk has lost nothing of that earlier run.
@@ -100,8 +112,10 @@ impl Author {
         causes: &[HlcTimestamp],
         rows: Bytes,
     ) -> Txn {
+        let claim = fleet_state.last_bundle().filter(|_| self.has_claimed.swap(false, SeqCst));
         // Every member holds what is sealed.
-        let unsealed = causes.iter().copied().filter(|dep| dep.time > fleet_state.prune_point());
+        let unsealed =
+            causes.iter().copied().chain(claim).filter(|dep| dep.time > fleet_state.prune_point());
         // The other side of a fork refuses a forced decree, and so all the rows that follow it.
         let is_forced = std::mem::replace(&mut self.lineage, fleet_state.lineage()) != self.lineage;
         let decree = is_forced.then(|| fleet_state.decree_stamp());
@@ -154,6 +168,9 @@ impl Author {
                 }
                 if let Decree::Seal(seal) = decree {
                     deps.extend(seal.born.iter().chain(&seal.ends));
+                }
+                if let Decree::Term(_) = decree {
+                    deps.extend(fleet_state.last_bundle());
                 }
                 if let Decree::Evict { .. } = decree {
                     deps.extend(fleet_state.unsealed_keys());

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::bundle::Handover;
 use crate::ids::{Address, FleetId, HlcTimestamp, MemberId, Micros, NodeKey, OriginId, TicketKey};
 
 /// What a member tells the fleet about itself.
@@ -162,6 +163,8 @@ pub enum Decree {
         members: Vec<MemberId>,
         heir: MemberId,
     },
+    /// Ends one [term](crate::term) of linearizable tables, and begins the next. Since format 6.
+    Term(Box<Handover>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

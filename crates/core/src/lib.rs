@@ -12,7 +12,7 @@
 //! | [`overlay`] | Failure detection and broadcast |
 //! | [`transfer`] | Sending snapshots |
 //! | [`consensus`] | Paxos, for changes to the schema and the members |
-//! | [`term`] | The protocol of linearizable tables, which nothing uses yet |
+//! | [`term`], [`bundle`] | The protocol of linearizable tables |
 //! | [`writer`] | Scheduling and batching the writer's jobs |
 //! | [`replica`] | Crash recovery, and installing a snapshot |
 //!
@@ -37,6 +37,7 @@
 //! - The *host* is the program around the engine: the real node, or a simulator.
 
 pub mod author;
+pub mod bundle;
 pub mod consensus;
 pub mod control;
 pub mod engine;

@@ -13,7 +13,7 @@
 //!   origin. A replay ends them with three on time zero for each span of stranded writes: its origin,
 //!   and its first and last time. Before format 6 a replay had a key too, and spans only if it was joined.
 //! - Kind: 0 in a transaction of rows. Or 1 and a `Control`, and there are no effects. Or, since
-//!   format 6, 2 and an [`Undo`].
+//!   format 6, 2 and an [`Undo`], or 3 and a [bundle's](Bundle::sealed) prune point.
 //!
 //! Transactions travel as *fragments*. One of up to 64 KiB is variant 0 and its bytes. A longer one
 //! is cut into parts of 4,700 bytes, or of 64 KiB if it is over 256 KiB, each variant 1, the
@@ -22,6 +22,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::bundle::Bundle;
 use crate::control::{Control, Span};
 use crate::ids::{HlcTimestamp, Micros, OriginId, TxnId};
 use crate::mapped;
@@ -66,6 +67,7 @@ enum Kind {
     Rows,
     Control(Box<Control>),
     Undo(Box<Undo>),
+    Bundle { sealed: Micros },
 }
 
 /// What an undo says of itself. Its effects merge like any others, and there may be none.
@@ -97,6 +99,12 @@ impl Txn {
     /// Builds a bookkeeping transaction. Every dependency must be older than `time`.
     pub fn of_control(id: TxnId, time: Micros, deps: Vec<HlcTimestamp>, control: Control) -> Self {
         Self::build(id, time, deps, Kind::Control(Box::new(control)), Bytes::new())
+    }
+
+    pub fn of_bundle(bundle: &Bundle) -> Self {
+        let Bundle { stamp, slot, sealed, deps, rows } = bundle.clone();
+        let id = TxnId { origin: stamp.origin, version: slot };
+        Self::build(id, stamp.time, deps, Kind::Bundle { sealed }, rows)
     }
 
     fn build(id: TxnId, time: Micros, deps: Vec<HlcTimestamp>, kind: Kind, rows: Bytes) -> Self {
@@ -192,6 +200,11 @@ impl Txn {
 
     pub fn undo(&self) -> Option<Undo> {
         if let Kind::Undo(undo) = &self.kind { Some(**undo) } else { None }
+    }
+
+    /// [`Bundle::sealed`], if it is a bundle.
+    pub fn sealed_by_bundle(&self) -> Option<Micros> {
+        if let Kind::Bundle { sealed } = self.kind { Some(sealed) } else { None }
     }
 
     /// The encoded row effects; empty in a control transaction.

@@ -15,7 +15,7 @@ use crate::fleet_state::{FleetState, Line, OLDEST_LINKED_FORMAT};
 use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, TxnId};
 use crate::token::Position;
 use crate::txn::Fragment;
-use crate::{consensus, overlay};
+use crate::{consensus, overlay, term};
 
 /// One frame.
 #[derive(Debug, Serialize, Deserialize)]
@@ -126,6 +126,12 @@ pub enum Message {
         sample: Vec<(OriginId, bool)>,
     },
     OtherSide(OtherSide),
+    /// From that run of the sender. Since format 6.
+    Term {
+        from: OriginId,
+        to: MemberId,
+        message: term::Message,
+    },
 }
 
 /// Some nodes that have passed other decrees than the sender, whose latest is `decree`.

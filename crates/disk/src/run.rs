@@ -131,6 +131,7 @@ impl Run {
             Action::Send { .. }
             | Action::KeepOpen(_)
             | Action::Hindered(_)
+            | Action::Term(_)
             | Action::Confirmed { .. }
             | Action::Reached { .. }
             | Action::Decided { .. }

@@ -264,6 +264,7 @@ impl Place {
                 | Action::GoOnAs(_)
                 | Action::CatchingUp(_)
                 | Action::MayPrune(_)
+                | Action::Term(_)
                 | Action::Hindered(_)
                 | Action::SetClock(_)
                 | Action::Confirmed { .. }

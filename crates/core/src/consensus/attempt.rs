@@ -270,6 +270,8 @@ impl Attempt {
         let found = self.quorum_round.latest_accepted().map(|(_, value)| value);
         // Nobody has applied this seal, and it could block the slot for ever.
         let found = found.filter(|value| !self.forced || fleet_state.can_publish(slot, value));
+        // The lost voters may have ended the term elsewhere, and told clients that this tail was dropped.
+        let found = found.filter(|value| !self.forced || !matches!(value, Decree::Term(_)));
         let Some(value) = found.or_else(|| own.cloned()) else { return Progress::NothingToDo };
         let asked = &self.acceptors | &self.stand_ins;
         self.quorum_round = out.quorum_round(now, slot, ballot, Some(value.clone()), asked);

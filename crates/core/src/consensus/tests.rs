@@ -424,6 +424,21 @@ fn force_first_finishes_a_survivors_value_and_ends_with_a_working_consensus() {
     assert_eq!(fleet.outcome(request), Ok(5));
 }
 
+/// The lost voters may have chosen another end, and told clients so.
+#[test]
+fn force_drops_the_end_of_a_term_that_only_a_survivor_has_accepted() {
+    let mut fleet = Fleet::new(8, 7, 5);
+    let run = |node| crate::bundle::Run { member: id(node), origin: OriginId(1) };
+    let (closes, end, tail, is_census) = Default::default();
+    let (leader, acceptors) = (run(0), (0..5).map(run).collect());
+    let handover = crate::bundle::Handover { closes, end, tail, is_census, leader, acceptors };
+    fleet.ask(6, Decree::Term(handover.into()), false);
+    fleet.run_until(|fleet| fleet.holders().iter().any(|node| *node > 2));
+    [0, 1, 2, 6].into_iter().for_each(|node| fleet.stop(node));
+    let request = fleet.force_out(5, 0);
+    assert_eq!(fleet.outcome(request), Ok(2));
+}
+
 #[test]
 fn force_ends_though_the_lost_voters_answered_just_before_it_began() {
     let mut fleet = Fleet::new(8, 3, 3);

@@ -1,7 +1,10 @@
 //! What the host may ask of the engine at any time, besides giving it events.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use crate::bundle::Bundle;
+use crate::engine::terms::Terms;
 use crate::engine::{Engine, Goal, HandedOver, Now, State, Status, report_period};
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, FleetId, MemberId, Micros, OriginId};
@@ -58,13 +61,13 @@ impl Engine {
     /// Until when the host may leave frames from other regions unread, to read them in one batch.
     /// It must pass on all that have arrived before it ticks the engine.
     pub fn rests_until(&self, now: Micros) -> Option<Micros> {
-        self.node.overlay.rests_until(now)
+        self.node.overlay.rests_until(now).filter(|_| self.terms.may_rest(now))
     }
 
     /// Whether anything waits to hear that peers' rows are committed. If not, the host may delay
     /// telling it.
     pub fn awaits_commits(&self) -> bool {
-        let is_asked = self.strict.is_watching() || self.reach.is_asked();
+        let is_asked = self.strict.is_watching() || self.reach.is_asked() || !self.terms.is_idle();
         is_asked || !self.node.is_ready() || !self.inbox.is_empty() || self.inbox.is_writer_busy()
     }
 
@@ -129,6 +132,11 @@ impl Engine {
     /// Tells a new engine whom the last one knew to be dead. They stay so until they answer.
     pub fn recall_dead(&mut self, dead: BTreeSet<MemberId>) {
         self.liveness.recall(dead);
+    }
+
+    /// Gives a new engine the bundles that earlier ones had [saved](crate::term::Task::Save), before any event.
+    pub fn recall_bundles(&mut self, saved: Vec<Arc<Bundle>>) {
+        self.terms = Terms::new(&self.node, saved);
     }
 
     /// Takes an operator's word that the machine's clock is right.

@@ -62,6 +62,7 @@ impl Engine {
             }
         }
         self.timers.on_commit(now.steady);
+        self.terms.on_progress(&mut self.node, txns);
         self.reach.answer(&mut self.node, now.steady);
         let has_oldest = self.inbox.on_committed(txns, &self.node.durable);
         self.inbox.time_writer(now.steady);
@@ -84,6 +85,7 @@ impl Engine {
     /// Reviews start-up, strict writes and consensus, after a change that was more than rows.
     pub(super) fn on_progress(&mut self, now: Now) {
         self.review_state(now);
+        self.terms.wake(&mut self.node);
         if self.node.is_ready() {
             self.strict.answer_holds(&mut self.node, now.steady);
         }

@@ -9,7 +9,7 @@ use crate::ids::{Address, FleetId, MemberId, Micros};
 use crate::wire::{
     Envelope, Message, Pulled, Purpose, Reply, Rest, Standing, VersionVector, reach,
 };
-use crate::{consensus, overlay};
+use crate::{consensus, overlay, term};
 
 /// How many consensus messages of unknown members are kept. Their senders repeat the others.
 const MAX_EARLY: usize = 16;
@@ -210,6 +210,12 @@ impl Engine {
                 from,
                 relayed,
             ),
+            Message::Term { from: origin, to, message } => {
+                if to == self.node.member && !self.fork.is_on_other_side((from, member)) {
+                    let input = term::Input::Message(term::Run { member, origin }, message);
+                    self.terms.take(&mut self.node, steady, input);
+                }
+            }
             Message::Host(channel, payload) => {
                 self.node.out.act(Action::Deliver { from, channel, payload })
             }

@@ -13,6 +13,7 @@ use crate::overlay::{Peer, Relay};
 use crate::replica::mark::{Assurance, Mark};
 use crate::replica::trust::DiskTrust;
 use crate::state::State;
+use crate::term;
 use crate::timeline::Timeline;
 use crate::token::Position;
 use crate::transfer::Site;
@@ -194,6 +195,8 @@ pub enum Event {
         gone: Vec<MemberId>,
         timeout: Micros,
     },
+    /// For the protocol of linearizable tables. A request need not name this node's own writes.
+    Term(term::Input),
     /// Send bytes to a peer's host, which receives them as [`Action::Deliver`].
     Carry {
         to: Address,
@@ -293,6 +296,7 @@ pub enum Action {
         channel: Channel,
         payload: Bytes,
     },
+    Term(term::Task),
     /// A frame was dropped, for a reason that an operator should see.
     Rejected {
         from: Address,

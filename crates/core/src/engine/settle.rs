@@ -3,13 +3,15 @@
 use crate::consensus::{self};
 use crate::control::{Control, Decree};
 use crate::engine::delivery::inbox::Way;
-use crate::engine::{ADMISSION, Action, CHORE, Engine, LEAVE, PROBE, STAY, surroundings};
+use crate::engine::timers::CHORE_TIMEOUT;
+use crate::engine::{ADMISSION, Action, CHORE, Engine, LEAVE, PROBE, STAY, TERM, surroundings};
 use crate::ids::Micros;
 use crate::overlay::Health;
 use crate::wire::Message;
 
 impl Engine {
     pub(super) fn settle(&mut self, now: Micros) {
+        self.carry_out_terms(now);
         let health = self.apply_lag.review(now, &self.node.durable);
         self.node
             .overlay
@@ -59,6 +61,16 @@ impl Engine {
         self.carry_out_consensus(now);
     }
 
+    fn carry_out_terms(&mut self, now: Micros) {
+        if let Some(decree) = self.terms.take_proposal() {
+            self.consensus.propose(now, TERM, decree, CHORE_TIMEOUT);
+        }
+        for txn in self.terms.take_committed() {
+            self.swarms.push_own(&mut self.node, &mut self.inbox, now, &txn);
+            self.inbox.on_rebuilt(now, self.node.member_info.address, txn, &mut self.node.out);
+        }
+    }
+
     fn carry_out_consensus(&mut self, now: Micros) {
         while let Some(output) = self.consensus.poll() {
             match output {
@@ -85,6 +97,11 @@ impl Engine {
                 {
                     self.consensus.stand_back(now)
                 }
+                consensus::Output::Publish { number, decree: Decree::Term(handover) } => {
+                    self.consensus.on_publishing(number);
+                    self.terms.publish(&mut self.node, number, handover);
+                }
+                consensus::Output::Done { request: TERM, .. } => self.terms.on_decided(),
                 consensus::Output::Publish { number, decree } => {
                     self.consensus.on_publishing(number);
                     self.node.out.act(Action::Author(Control::Decree { number, decree }));

@@ -23,7 +23,7 @@ impl FleetState {
                 self.start(*member, member_info, stamp);
             }
             Some(Control::Start { member, member_info }) => self.start(*member, member_info, stamp),
-            _ => {}
+            _ => self.note_bundle(txn),
         }
         let origin =
             self.origins.get_mut(&stamp.origin).expect("a ready transaction's origin is open");
@@ -38,6 +38,8 @@ impl FleetState {
         (origin.version, origin.time) = (txn.id().version, stamp.time);
         let author = origin.member;
         match txn.control() {
+            // An idle term's bundles leave nothing to prune.
+            None if txn.sealed_by_bundle().is_some() && txn.rows().is_empty() => {}
             None => {
                 self.last_rows = self.last_rows.max(stamp.time);
                 // One with a key is from before format 6, which some nodes may have and others not.
@@ -156,9 +158,11 @@ impl FleetState {
             Decree::Admit(batch) => batch.iter().for_each(|it| self.admit(it, stamp)),
             Decree::Discard(spans) => self.discard(spans),
             Decree::Move(batch) => batch.iter().for_each(|it| self.enact_move(it, stamp)),
+            Decree::Term(handover) => self.hand_over(handover),
             Decree::Format(format) => decreed.format = decreed.format.max(*format),
         }
         self.decreed.voters = voters;
+        self.review_term();
         self.note_landmark(decree);
         assert!(self.prune_point() >= point, "the prune point never falls");
     }

@@ -76,7 +76,9 @@ impl FleetState {
 
 /// What format 6 added to all that follows from the decrees. It must stay at its default until then.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct DecreedSince6 {}
+pub(super) struct DecreedSince6 {
+    pub terms: super::terms::Terms,
+}
 
 /// What format 6 added that follows from other transactions. It must stay at its default until then.
 /// `FleetState::merged` must merge each field.
@@ -84,6 +86,8 @@ pub(super) struct DecreedSince6 {}
 pub(super) struct HeldSince6 {
     pub replayed: super::replays::Replayed,
     pub renamed: super::key_memory::Renamed,
+    /// No bundle that is yet to come has missed a delete up to this time.
+    pub sealed_for_bundles: crate::ids::Micros,
 }
 
 /// The fields that a fleet state has in every format.

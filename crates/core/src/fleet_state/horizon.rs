@@ -27,9 +27,10 @@ impl FleetState {
     }
 
     /// The latest time T such that this node holds, from every member, a transaction made at T or
-    /// later.
+    /// later. A term counts as one more member.
     pub fn heard(&self) -> Micros {
-        self.unretired().map(|(_, member)| self.last_heard(member)).min().unwrap_or(0)
+        let members = self.unretired().map(|(_, member)| self.last_heard(member));
+        members.chain(self.heard_from_term()).min().unwrap_or(0)
     }
 
     /// The lowest `heard` in the members' reports.
@@ -83,9 +84,10 @@ impl FleetState {
     }
 
     /// Whether any origin has ended. Counting is enough, since each started member has exactly one
-    /// that has not.
+    /// that has not, and so has a term with a bundle.
     pub fn has_ended_origins(&self) -> bool {
-        self.origins.len() > self.unretired().filter(|(_, member)| member.started.is_some()).count()
+        let started = self.unretired().filter(|(_, member)| member.started.is_some()).count();
+        self.origins.len() > started + usize::from(self.slot() > 0)
     }
 
     /// The members that have written nothing for `silence` while others wait to prune, with the

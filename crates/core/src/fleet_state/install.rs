@@ -74,12 +74,16 @@ impl FleetState {
         if let Some(why) = self.contradiction_in(donor).filter(|_| !expelled) {
             return Install::Refuse(why);
         }
+        if donor.exceeds_a_term_of(self) && !self.closed_out {
+            return Install::Refuse("the donor holds claims that the fleet has given up");
+        }
         let missed_a_seal = donor.prune_point() < self.prune_point();
         // An expelled node merges nothing, and may hold the only copy of that seal.
         let may_drop_seal = || expelled && self.has_sealed_only_writes_of(donor);
         if missed_a_seal && (!changes || donor.is_left_out_by(self)) && !may_drop_seal() {
             return Install::Refuse("the donor may lack deletes whose markers are gone here");
         }
+        let expelled = expelled || self.exceeds_a_term_of(donor);
         if !(expelled || self.is_retired(me) || self.closed_out || self.is_left_out_by(donor)) {
             let merged = if missed_a_seal { donor.merged(self) } else { self.merged(donor) };
             return Install::Merge(Box::new(merged));
@@ -209,6 +213,7 @@ impl FleetState {
         self.notices.iter().for_each(|(member, notice)| merged.note_notice(*member, *notice));
         merged.merge_replayed(self);
         merged.merge_renamed(self);
+        merged.note_sealed_for_bundles(self.since_6.sealed_for_bundles);
         merged.forget_keys();
         merged
     }

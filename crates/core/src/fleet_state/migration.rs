@@ -39,6 +39,7 @@ impl FleetState {
             Decree::Migration(it) => {
                 it.rows.iter().flat_map(|rows| &rows.deps).all(|dep| self.satisfies(*dep))
             }
+            Decree::Term(handover) => self.has_causes_of_tail(handover),
             Decree::Leave(batch) => batch.iter().all(|it| self.satisfies(it.notice)),
             _ => true,
         }

@@ -25,6 +25,7 @@ mod retirement;
 mod seats;
 mod succession;
 mod suspension;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod unseating;
@@ -52,6 +53,7 @@ pub use self::released::ReleasedFleetState;
 pub use self::retirement::STRICT_COPIES;
 pub use self::seats::{MAX_VOTERS, majority};
 pub use self::succession::Hindrance;
+pub use self::terms::TERMS;
 use crate::control::{Control, Decree, MemberInfo, MigrationKey, Report, Span};
 use crate::ids::{Address, FleetId, HlcTimestamp, MemberId, Micros, OriginId, TxnId};
 use crate::sorted_map::SortedMap;
@@ -327,6 +329,7 @@ impl FleetState {
     /// Whether an origin of `member` that began at `start` is over.
     pub fn is_superseded(&self, member: MemberId, start: HlcTimestamp) -> bool {
         self.is_retired(member)
+            || member == TERMS && !self.is_open_term(start.origin)
             || self.members.get(&member).is_some_and(|member| member.started > Some(start))
     }
 
@@ -362,10 +365,14 @@ impl FleetState {
             return Verdict::Held;
         }
         let held = self.origins.get(&id.origin);
-        let opens = matches!(txn.control(), Some(Control::Found { .. } | Control::Start { .. }));
+        let is_bundle = txn.sealed_by_bundle().is_some();
+        let opens = is_bundle && id.version == 1
+            || matches!(txn.control(), Some(Control::Found { .. } | Control::Start { .. }));
         if stamp.time <= self.prune_point().max(held.map_or(0, |held| held.time))
             || opens != (id.version == 1)
             || (held.is_none() && self.is_closed(id.origin))
+            || held.is_some_and(|held| is_bundle != (held.member == TERMS))
+            || is_bundle && self.end_of_term(id.origin).is_some()
         {
             return Verdict::Refused;
         }
@@ -382,6 +389,10 @@ impl FleetState {
             Some(Control::Decree { number, decree }) if !self.is_due(*number, decree) => {
                 Verdict::Early
             }
+            Some(Control::Decree { number, decree }) if self.lacks_tail_of(*number, decree) => {
+                Verdict::Early
+            }
+            None if is_bundle && !self.is_open_term(id.origin) => Verdict::Early,
             Some(Control::Decree { number, decree }) if self.has_other_decree(*number, decree) => {
                 Verdict::Refused
             }
@@ -400,7 +411,9 @@ impl FleetState {
     /// Whether this node may publish a decree. It may not publish a seal that excludes some of its
     /// own transactions: if every node did so, none would be left to give the others a snapshot.
     pub fn can_publish(&self, number: u64, decree: &Decree) -> bool {
-        self.is_due(number, decree) && !matches!(decree, Decree::Seal(seal) if self.exceeds(seal))
+        self.is_due(number, decree)
+            && !matches!(decree, Decree::Seal(seal) if self.exceeds(seal))
+            && !matches!(decree, Decree::Term(it) if self.version(it.closes) > it.end)
     }
 
     /// Whether a decree may be proposed as the next one.
@@ -437,6 +450,7 @@ impl FleetState {
             Decree::Discard(_) => self.has_format_4(),
             Decree::Admit(batch) => self.allows_admissions(batch),
             Decree::Move(batch) => self.allows_moves(batch),
+            Decree::Term(handover) => self.allows_handover(handover),
             Decree::Format(format) => self.next_format() == Some(*format),
         }
     }

@@ -20,14 +20,14 @@ impl FleetState {
     /// A seal says that every member holds all deletes up to its point. But a member may have
     /// inserted a key before it got that key's delete, and the insert must still meet the
     /// tombstone. Its report of being settled comes after all such inserts, so this node waits for
-    /// that.
+    /// that. Likewise for the bundles of a term.
     pub fn prunable(&self) -> Micros {
         if !self.has_causal_deletes() {
             return self.prune_point();
         }
         // Retired members count until a seal closes them, which fixes what they wrote.
         let settled = self.members.values().map(|member| self.counts_as_settled(member.report()));
-        settled.fold(self.prune_point(), Micros::min)
+        settled.chain(self.sealed_for_bundles()).fold(self.prune_point(), Micros::min)
     }
 
     /// How far a report still shows that its author held all of history, after the decrees since.

@@ -4,6 +4,7 @@ mod members;
 mod migrations;
 mod moves;
 mod sequels;
+mod terms;
 mod tokens;
 
 use bytes::Bytes;

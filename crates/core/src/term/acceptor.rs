@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::{Bundle, Context, Ground, Holding, Message, Output, Run, Term, WINDOW_BYTES};
+use super::{Bundle, Context, Ground, Holding, Message, Run, Task, Term, WINDOW_BYTES};
 use crate::ids::{Micros, OriginId, SECOND};
 
 /// So that one voter with a bad link cannot end a sound term, it obeys others only after this silence.
@@ -34,6 +34,11 @@ impl Acceptor {
         Self { held, ..Self::default() }
     }
 
+    /// Whether it waits for nothing that the node may commit.
+    pub fn is_idle(&self) -> bool {
+        self.current.early.is_empty()
+    }
+
     pub fn enter_term(&mut self) {
         self.current = Progress::default();
     }
@@ -44,8 +49,9 @@ impl Acceptor {
         self.stopped.retain(is_open);
     }
 
-    fn accepts(&self, me: Run, term: &Term) -> bool {
-        term.acceptors.contains(&me) && !self.stopped.contains(&term.id)
+    fn accepts(&self, cx: &Context, term: &Term) -> bool {
+        let (me, is_open) = (cx.me, !self.stopped.contains(&term.id) && !cx.ground.is_broken());
+        term.acceptors.contains(&me) && is_open
     }
 
     fn tail(&self, term: OriginId) -> impl DoubleEndedIterator<Item = &Arc<Bundle>> {
@@ -58,7 +64,7 @@ impl Acceptor {
 
     pub fn on_accept(&mut self, cx: &mut Context, bundle: Arc<Bundle>) {
         let Some(term) = cx.ground.term().filter(|it| it.id == bundle.term()) else { return };
-        if !self.accepts(cx.me, term) {
+        if !self.accepts(cx, term) {
             return cx.send(term.leader.member, Message::Declined { term: term.id });
         }
         if bundle.slot <= self.top(cx.ground, term.id) {
@@ -80,7 +86,7 @@ impl Acceptor {
     }
 
     pub fn poll(&mut self, cx: &mut Context, term: &Term) {
-        if !self.accepts(cx.me, term) {
+        if !self.accepts(cx, term) {
             return;
         }
         let mut top = self.top(cx.ground, term.id);
@@ -91,7 +97,7 @@ impl Acceptor {
             && self.tail(term.id).map(|it| it.size()).sum::<usize>() < WINDOW_BYTES
         {
             top += 1;
-            cx.out.push(Output::Save(bundle.clone()));
+            cx.ask(Task::Save(bundle.clone()));
             self.held.extend(self.current.early.remove(&top).map(|it| ((term.id, top), it)));
         }
         let slot = self.current.saved.max(cx.ground.applied());
@@ -104,7 +110,7 @@ impl Acceptor {
     pub fn on_stop(&mut self, cx: &mut Context, from: Run, term: OriginId) {
         let is_loyal = cx.ground.term().is_some_and(|it| {
             it.id == term
-                && self.accepts(cx.me, it)
+                && self.accepts(cx, it)
                 && from.member != it.leader.member
                 && cx.silence < LOYALTY
         });
@@ -115,9 +121,11 @@ impl Acceptor {
         }
     }
 
-    pub fn stop(&mut self, ground: &dyn Ground, term: OriginId) -> Holding {
+    fn stop(&mut self, ground: &dyn Ground, term: OriginId) -> Holding {
         self.stopped.insert(term);
-        Holding { applied: applied_of(ground, term), tail: self.tail(term).cloned().collect() }
+        let is_final = ground.is_broken() && ground.term().is_some_and(|it| it.id == term);
+        let tail = self.tail(term).cloned().collect();
+        Holding { applied: applied_of(ground, term), tail, is_final }
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{Context, Handover, Holding, Message, Output, PATIENCE, RETRY, Run, SILENCE, Term};
+use super::{
+    Context, Ground, Handover, Holding, Message, Output, PATIENCE, RETRY, Run, SILENCE, Term,
+};
 use crate::ids::{MILLI, Micros, OriginId, SECOND};
 
 /// Each voter leaves this long to the one that is ranked before it.
@@ -19,6 +21,13 @@ pub(super) struct Closer {
     proposes_at: Micros,
 }
 
+/// Why a leader closes its own term.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Wish {
+    Renew,
+    End,
+}
+
 impl Closer {
     pub fn on_stopped(&mut self, cx: &mut Context, from: Run, term: OriginId, holding: Holding) {
         if cx.ground.term().is_some_and(|it| it.id == term) {
@@ -29,26 +38,45 @@ impl Closer {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, term: &Term, is_outdated: bool) {
+    /// Asks for a term where there is none.
+    pub fn open(&mut self, cx: &mut Context) {
+        if cx.now >= self.proposes_at {
+            self.propose(cx, keeping(&[], cx.me, cx.ground));
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, term: &Term, wish: Option<Wish>) {
         // An answer stays true, but its node may since have lost what this one would have to fetch.
         self.answers.retain(|_, (_, came)| cx.now < *came + PATIENCE);
-        let is_silent = cx.silence > SILENCE + cx.ground.rank() * STAGGER;
-        if !(is_outdated || is_silent && cx.ground.voters().contains(&cx.me)) {
+        let is_silent = cx.silence > SILENCE && cx.silence > SILENCE + cx.ground.rank() * STAGGER;
+        if !(wish.is_some() || is_silent && cx.ground.voters().contains(&cx.me)) {
             return;
         }
         if cx.now >= self.asks_at {
             self.asks_at = cx.now + RETRY;
+            let is_broken = cx.ground.is_broken();
+            let acceptors = || term.acceptors.iter().map(|it| it.member).collect();
+            let asked = if is_broken { cx.ground.members() } else { acceptors() };
             // A voter that is only cut off stays an acceptor, so it stops itself last.
-            let has_support = is_outdated || !self.answers.is_empty() || term.acceptors.len() == 1;
-            for Run { member, .. } in &term.acceptors {
-                if has_support || *member != cx.me.member {
-                    cx.send(*member, Message::Stop { term: term.id });
+            let has_support = wish.is_some() || !self.answers.is_empty() || asked.len() == 1;
+            for member in asked {
+                if has_support || member != cx.me.member {
+                    cx.send(member, Message::Stop { term: term.id });
                 }
             }
         }
-        if cx.now >= self.proposes_at
-            && let Some(handover) = self.handover(cx, term)
-        {
+        if cx.now >= self.proposes_at {
+            let mut handover =
+                if cx.ground.is_broken() { self.census(cx) } else { self.handover(cx, term) };
+            handover.iter_mut().filter(|_| wish == Some(Wish::End)).for_each(|it| {
+                it.acceptors.clear();
+            });
+            self.propose(cx, handover);
+        }
+    }
+
+    fn propose(&mut self, cx: &mut Context, handover: Option<Handover>) {
+        if let Some(handover) = handover {
             self.proposes_at = cx.now + DECREE_TIME;
             cx.out.push(Output::Propose(handover));
         }
@@ -67,6 +95,34 @@ impl Closer {
         let named = term.acceptors.iter().filter(|it| runs.contains(it)).count();
         let members = term.acceptors.iter().filter(has_answered).count();
         (2 * named > term.acceptors.len() || members == term.acceptors.len()).then_some(())?;
-        Handover::keeping(&holdings, cx.me, cx.ground)
+        keeping(&holdings, cx.me, cx.ground)
     }
+
+    /// The lost voters may have closed a broken term already, and told clients that its last bundles were dropped.
+    /// So only what some member has applied is kept, since every decree keeps that. It includes all that any
+    /// member's clients were told of.
+    fn census(&self, cx: &Context) -> Option<Handover> {
+        let answers = self.answers.iter().filter(|(_, (holding, _))| holding.is_final);
+        let answers = BTreeMap::from_iter(answers.map(|(run, it)| (run.member, &it.0)));
+        cx.ground.members().iter().all(|it| answers.contains_key(it)).then_some(())?;
+        let bare = |it: &Holding| Holding { tail: Vec::new(), ..*it };
+        let holdings = Vec::from_iter(answers.into_values().map(bare));
+        keeping(&Vec::from_iter(&holdings), cx.me, cx.ground)
+    }
+}
+
+/// Keeps all that any of these holds of the node's term. Gives nothing while this node lacks a
+/// bundle that they have applied, or a dependency.
+pub fn keeping(holdings: &[&Holding], me: Run, ground: &dyn Ground) -> Option<Handover> {
+    let bundles = holdings.iter().flat_map(|it| &it.tail);
+    let known = BTreeMap::from_iter(bundles.map(|it| (it.slot, it)));
+    let applied = holdings.iter().map(|it| it.applied).fold(ground.applied(), u64::max);
+    // Only a damaged file leaves a gap, and nothing after one can have been published.
+    let end = applied + (applied + 1..).take_while(|it| known.contains_key(it)).count() as u64;
+    let usable = |slot| known.get(&slot).filter(|it| ground.holds(&it.deps));
+    let tail = (ground.applied() + 1..=end).map(|slot| usable(slot).copied().cloned());
+    let (tail, acceptors) = (tail.collect::<Option<_>>()?, ground.voters());
+    let leader = if acceptors.contains(&me) { me } else { *acceptors.first()? };
+    let closes = ground.term().map(|it| it.id).unwrap_or_default();
+    Some(Handover { closes, end, tail, is_census: ground.is_broken(), leader, acceptors })
 }

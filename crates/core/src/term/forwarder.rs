@@ -4,83 +4,127 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{Answer, Context, Ground, Message, Output, PATIENCE, Request, SILENCE};
-use crate::ids::{HlcTimestamp, Micros, OriginId};
+use super::{Answer, Context, Ground, Message, PATIENCE, Request, SILENCE, TICK, Task, in_frames};
+use crate::ids::{MILLI, Micros, OriginId};
 
+/// A request that has no reply is sent again after this long. It is longer than any round trip.
+const REPEAT: Micros = 600 * MILLI;
+
+#[derive(Default)]
 pub(super) struct Forwarder {
-    /// By number. None is sent twice.
+    /// By number. The leader runs each at most once.
     attempts: BTreeMap<u64, Attempt>,
     next: u64,
-    pub follows: Option<HlcTimestamp>,
+    unsent: Vec<u64>,
+    /// The attempts that have run in each term and slot, with their results.
+    replies: BTreeMap<(OriginId, u64), Vec<(u64, Bytes)>>,
+    reviews_at: Micros,
 }
 
 struct Attempt {
     ticket: u64,
     request: Request,
     began: Micros,
-    sent: Option<Micros>,
-    reply: Option<(OriginId, u64, Bytes)>,
+    /// To which term it was sent, and when first.
+    sent: Option<(OriginId, Micros)>,
+    /// When to send it again, unless it has a reply.
+    repeats_at: Option<Micros>,
 }
 
 impl Forwarder {
-    pub fn new(ground: &dyn Ground) -> Self {
-        // An earlier run may have acknowledged any bundle that the node holds.
-        Self { attempts: BTreeMap::new(), next: 0, follows: ground.last_bundle() }
-    }
-
     pub fn is_idle(&self) -> bool {
         self.attempts.is_empty()
     }
 
-    pub fn submit(&mut self, began: Micros, ticket: u64, request: Request) {
-        self.next += 1;
-        self.attempts
-            .insert(self.next, Attempt { ticket, request, began, sent: None, reply: None });
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
     }
 
-    pub fn on_reply(&mut self, attempt: u64, term: OriginId, slot: u64, result: Bytes) {
-        if let Some(attempt) = self.attempts.get_mut(&attempt) {
-            attempt.reply = Some((term, slot, result));
+    pub fn submit(&mut self, began: Micros, ticket: u64, request: Request) {
+        self.next += 1;
+        self.unsent.push(self.next);
+        let attempt = Attempt { ticket, request, began, sent: None, repeats_at: None };
+        self.attempts.insert(self.next, attempt);
+    }
+
+    pub fn on_reply(&mut self, term: OriginId, slot: u64, results: Vec<(u64, Bytes)>) {
+        for (number, result) in results {
+            if self.attempts.get_mut(&number).is_some_and(|it| it.repeats_at.take().is_some()) {
+                self.replies.entry((term, slot)).or_default().push((number, result));
+            }
         }
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
+        self.settle(cx);
+        // What is never sent can be refused for certain.
+        let term = cx.ground.term().filter(|_| cx.silence <= SILENCE && !cx.ground.is_broken());
+        let mut due = if term.is_some() { std::mem::take(&mut self.unsent) } else { Vec::new() };
+        if cx.now >= self.reviews_at {
+            self.reviews_at = cx.now + TICK / 2;
+            let is_unanswered = |it: &Attempt| {
+                it.repeats_at.is_some_and(|at| cx.now >= at)
+                    && it.sent.map(|it| it.0) == term.map(|it| it.id)
+            };
+            due.extend(self.attempts.iter().filter(|it| is_unanswered(it.1)).map(|it| *it.0));
+            self.give_up(cx, &due);
+        }
+        let (Some(term), Some(&oldest)) = (term, self.attempts.keys().next()) else { return };
+        let requests = due.into_iter().filter_map(|number| {
+            let attempt = self.attempts.get_mut(&number)?;
+            attempt.sent.get_or_insert((term.id, cx.now));
+            attempt.repeats_at = Some(cx.now + REPEAT);
+            Some((number, attempt.request.clone()))
+        });
+        for requests in in_frames(requests, |it| it.1.size()) {
+            cx.send(term.leader.member, Message::Forward { term: term.id, oldest, requests });
+        }
+    }
+
+    fn settle(&mut self, cx: &mut Context) {
         let ground = cx.ground;
-        let fate_of = |it: &Attempt| it.reply.as_ref().and_then(|it| is_kept(ground, it.0, it.1));
-        let settled = Vec::from_iter(self.attempts.extract_if(.., |_, it| fate_of(it).is_some()));
-        for (_, attempt) in settled {
-            if fate_of(&attempt) == Some(true)
-                && let Some((_, _, result)) = attempt.reply
-            {
-                self.follows = cx.ground.last_bundle();
-                cx.out.push(Output::Answer(attempt.ticket, Answer::Decided(result)));
-            } else {
-                // Its only run is gone with its bundle.
-                self.submit(attempt.began, attempt.ticket, attempt.request);
+        let fate_of = |it: &(OriginId, u64)| is_kept(ground, it.0, it.1);
+        let settled = Vec::from_iter(self.replies.extract_if(.., |it, _| fate_of(it).is_some()));
+        for (place, results) in settled {
+            for (number, result) in results {
+                let Some(attempt) = self.attempts.remove(&number) else { continue };
+                if fate_of(&place) == Some(true) {
+                    cx.ask(Task::Answer(attempt.ticket, Answer::Decided(result)));
+                } else {
+                    // Its only run is gone with its bundle.
+                    self.submit(attempt.began, attempt.ticket, attempt.request);
+                }
             }
         }
-        // What is never sent can be refused for certain.
-        let term = ground.term().filter(|_| cx.silence <= SILENCE);
-        self.attempts.retain(|number, it| {
-            if let (None, Some(term)) = (it.sent, term) {
-                it.sent = Some(cx.now);
-                let (attempt, request) = (*number, it.request.clone());
-                cx.send(term.leader.member, Message::Forward { term: term.id, attempt, request });
-            }
-            let is_overdue = cx.now >= it.sent.unwrap_or(it.began) + PATIENCE;
-            if is_overdue {
-                let answer = if it.sent.is_some() { Answer::Unknown } else { Answer::NoMajority };
-                cx.out.push(Output::Answer(it.ticket, answer));
-            }
-            !is_overdue
-        });
+    }
+
+    /// Those that are `due` get their chance first.
+    fn give_up(&mut self, cx: &mut Context, due: &[u64]) {
+        let now = cx.now;
+        let is_overdue = |number: &u64, it: &mut Attempt| match it.sent {
+            Some((_, at)) => now >= at + PATIENCE,
+            None => now >= it.began + PATIENCE && !due.contains(number),
+        };
+        let overdue = Vec::from_iter(self.attempts.extract_if(.., is_overdue));
+        if overdue.is_empty() {
+            return;
+        }
+        for (_, it) in overdue {
+            let answer = if it.sent.is_some() { Answer::Unknown } else { Answer::NoMajority };
+            cx.ask(Task::Answer(it.ticket, answer));
+        }
+        self.unsent.retain(|number| self.attempts.contains_key(number));
+        self.replies
+            .retain(|_, results| results.iter().any(|it| self.attempts.contains_key(&it.0)));
     }
 }
 
-/// True once the node has applied this bundle, and false once it knows that nobody will.
+/// True once the node has applied this bundle, and false once it knows that nobody will. The end of a broken term
+/// may leave out what this node applies after it has been asked.
 fn is_kept(ground: &dyn Ground, term: OriginId, slot: u64) -> Option<bool> {
     match ground.end_of(term) {
         Some(end) => Some(slot <= end),
+        None if ground.is_broken() => None,
         None => (ground.term()?.id == term && slot <= ground.applied()).then_some(true),
     }
 }

@@ -5,27 +5,39 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Bundle, Context, Message, Output, PATIENCE, RETRY, Request, Run, Term, WINDOW_BYTES};
-use crate::ids::{HlcTimestamp, MILLI, MemberId, Micros};
+use super::desk::{Desk, NO_SLOT};
+use super::{
+    Bundle, Context, Message, Output, PATIENCE, RETRY, Ran, Request, Run, Task, Term, WINDOW_BYTES,
+};
+use crate::ids::{HlcTimestamp, MILLI, MemberId, Micros, OriginId};
 
-/// Bundles begin at least this far apart.
+/// While one is pending, bundles begin at least this far apart.
 const GAP: Micros = 5 * MILLI;
 /// With no request, an empty bundle shows this often that the term lives.
 const BEAT: Micros = 500 * MILLI;
+/// With this much waiting, further requests are ignored until their nodes repeat them.
+const QUEUE_BYTES: usize = 64 << 20;
 
 pub(super) struct Leader {
     pub term: Term,
     /// Whether some acceptor has left the term.
     pub is_declined: bool,
+    /// Whether the last bundle found no linearizable table.
+    pub is_needless: bool,
+    desk: Desk,
+    tidies_at: Micros,
     queue: Vec<Queued>,
+    queue_bytes: usize,
     /// What the host is running.
-    running: Option<(HlcTimestamp, Vec<Queued>)>,
+    running: Option<Vec<Queued>>,
     /// The slot and time of the last bundle, and when it began.
     slot: u64,
     time: Micros,
     began: Option<Micros>,
     /// Whether some request waits only for the gap to pass.
     is_due: bool,
+    /// Dependencies of earlier bundles, which later ones inherit.
+    declared: BTreeMap<OriginId, Micros>,
     /// The bundles that are not yet published, and when each was last offered.
     pending: VecDeque<(Arc<Bundle>, Micros)>,
     accepted: BTreeMap<MemberId, u64>,
@@ -38,36 +50,45 @@ struct Queued {
     since: Micros,
 }
 
-impl Queued {
-    fn reply(&self, cx: &mut Context, term: &Term, slot: u64, result: Bytes) {
-        let (to, attempt, term) = (self.from.origin, self.attempt, term.id);
-        cx.send(self.from.member, Message::Reply { to, attempt, term, slot, result });
-    }
-}
-
 impl Leader {
-    pub fn new(cx: &mut Context, term: &Term) -> Self {
-        cx.out.push(Output::Lead);
+    pub fn new(cx: &Context, term: &Term) -> Self {
         Self {
             term: term.clone(),
             is_declined: false,
+            is_needless: false,
+            desk: Desk::new(term.id),
+            tidies_at: 0,
             queue: Vec::new(),
+            queue_bytes: 0,
             running: None,
             slot: cx.ground.applied(),
             time: 0,
             began: None,
             is_due: false,
+            declared: BTreeMap::new(),
             pending: VecDeque::new(),
             accepted: BTreeMap::new(),
         }
+    }
+
+    /// Tells the nodes whose requests are in no bundle, so that they send them to the next leader.
+    pub fn resign(mut self, cx: &mut Context) -> Desk {
+        let unrun = self.running.into_iter().flatten().chain(self.queue);
+        self.desk.reply(cx, NO_SLOT, unrun.map(|it| (it.from, it.attempt, Bytes::new())));
+        self.desk
     }
 
     /// Whether a new term would have other acceptors, or more that take part.
     pub fn is_outdated(&self, cx: &Context) -> bool {
         let (voters, acceptors) = (cx.ground.voters(), &self.term.acceptors);
         self.is_declined
+            || self.is_needless
             || voters.len() != acceptors.len()
             || voters.iter().any(|it| !acceptors.contains(it))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.pending.iter().all(|it| it.0.rows.is_empty())
     }
 
     pub fn wake_at(&self) -> Option<Micros> {
@@ -75,9 +96,21 @@ impl Leader {
     }
 
     /// A read waits for a bundle too, since only that proves that the term still lives.
-    pub fn on_forward(&mut self, cx: &mut Context, from: Run, attempt: u64, request: Request) {
-        let queued = Queued { from, attempt, request, since: cx.now };
-        self.queue.push(queued);
+    pub fn on_forward(
+        &mut self,
+        cx: &mut Context,
+        from: Run,
+        oldest: u64,
+        requests: Vec<(u64, Request)>,
+    ) {
+        self.desk.note_oldest(from, oldest);
+        for (attempt, request) in requests {
+            if self.queue_bytes < QUEUE_BYTES && self.desk.admit(cx, from, attempt) {
+                self.queue_bytes += request.size();
+                let queued = Queued { from, attempt, request, since: cx.now };
+                self.queue.push(queued);
+            }
+        }
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
@@ -87,43 +120,61 @@ impl Leader {
                 offer(cx, &self.term, &self.accepted, bundle);
             }
         }
-        // Their nodes have given up.
-        self.queue.retain(|it| cx.now < it.since + PATIENCE);
+        if cx.now >= self.tidies_at {
+            self.tidies_at = cx.now + RETRY;
+            // Their nodes have given up.
+            self.queue.retain(|it| cx.now < it.since + PATIENCE);
+            self.count_queue();
+            self.desk.tidy(cx.now);
+        }
         let has_room = self.pending.iter().map(|it| it.0.size()).sum::<usize>() < WINDOW_BYTES;
         let (ground, is_free) = (cx.ground, self.running.is_none() && has_room);
         let is_ready = |it: &Queued| ground.holds(&it.request.after);
         let rest = self.began.map_or(Micros::MAX, |began| cx.now - began);
+        let is_alone = self.pending.is_empty();
         self.is_due = is_free && self.queue.iter().any(is_ready);
-        if self.is_due && rest >= GAP || is_free && self.pending.is_empty() && rest >= BEAT {
+        if self.is_due && (is_alone || rest >= GAP) || is_free && is_alone && rest >= BEAT {
             let batch = Vec::from_iter(self.queue.extract_if(.., |it| is_ready(it)));
-            self.time = ground.time().max(self.time.max(ground.clock()) + 1);
-            let stamp = HlcTimestamp { time: self.time, origin: self.term.id };
-            let bodies = batch.iter().map(|it| it.request.body.clone()).collect();
-            cx.out.push(Output::Execute { stamp, bodies });
-            (self.running, self.began, self.is_due) = (Some((stamp, batch)), Some(cx.now), false);
+            self.count_queue();
+            let time = ground.time().max(self.time.max(ground.clock()) + 1);
+            let stamp = HlcTimestamp { time, origin: self.term.id };
+            let requests = batch.iter().map(|it| it.request.clone()).collect();
+            cx.ask(Task::Execute { stamp, slot: self.slot + 1, requests });
+            (self.running, self.began, self.is_due) = (Some(batch), Some(cx.now), false);
         }
     }
 
-    pub fn on_ran(
-        &mut self,
-        cx: &mut Context,
-        rows: Bytes,
-        mut deps: Vec<HlcTimestamp>,
-        results: Vec<Bytes>,
-    ) {
-        let (stamp, mut batch) = self.running.take().expect("the host was asked to run them");
+    fn count_queue(&mut self) {
+        self.queue_bytes = self.queue.iter().map(|it| it.request.size()).sum();
+    }
+
+    pub fn on_ran(&mut self, cx: &mut Context, ran: Ran) {
+        let Ran { stamp, sealed, rows, mut deps, results, is_needless } = ran;
+        let mut batch = self.running.take().expect("the host was asked to run them");
         self.queue.splice(..0, batch.drain(results.len()..));
-        self.slot += 1;
-        for (queued, result) in batch.iter().zip(results) {
+        (self.slot, self.time, self.is_needless) = (self.slot + 1, stamp.time, is_needless);
+        for queued in &batch {
             deps.extend(&queued.request.after);
-            queued.reply(cx, &self.term, self.slot, result);
         }
-        // A stamp stands for all that its origin wrote before.
-        deps.sort_unstable_by_key(|it| (it.origin, std::cmp::Reverse(it.time)));
-        deps.dedup_by_key(|it| it.origin);
-        let bundle = Arc::new(Bundle { stamp, slot: self.slot, deps, rows });
+        let results = batch.iter().zip(results).map(|(it, result)| (it.from, it.attempt, result));
+        self.desk.reply(cx, self.slot, results);
+        let deps = self.declare(deps);
+        let bundle = Arc::new(Bundle { stamp, slot: self.slot, sealed, deps, rows });
         offer(cx, &self.term, &self.accepted, &bundle);
         self.pending.push_back((bundle, cx.now));
+    }
+
+    /// A stamp stands for all that its origin wrote before.
+    fn declare(&mut self, deps: Vec<HlcTimestamp>) -> Vec<HlcTimestamp> {
+        let mut fresh = BTreeMap::new();
+        for dep in deps {
+            let declared = self.declared.entry(dep.origin).or_default();
+            if dep.time > *declared {
+                *declared = dep.time;
+                fresh.insert(dep.origin, dep);
+            }
+        }
+        fresh.into_values().collect()
     }
 
     pub fn on_accepted(&mut self, cx: &mut Context, from: MemberId, slot: u64) {

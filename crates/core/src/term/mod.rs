@@ -1,5 +1,4 @@
-//! The protocol of linearizable tables. **The engine does not use it yet:** only the simulator's
-//! `terms` module drives it. `journal/linearizable.md` has the design and the steps that remain.
+//! The protocol of linearizable tables. `journal/linearizable.md` gives the reasons for its design.
 //!
 //! A decree begins a *term*. It names one run of each voter as the *acceptors*, and one of those as
 //! the *leader*. A restarted voter is another run, so it neither accepts nor leads in that term. A
@@ -15,10 +14,12 @@
 //! the longest tail of bundles that they hold.
 //!
 //! No published bundle is lost while fewer than half of the acceptors have been wiped, rolled back,
-//! cloned or retired. Timers decide only how soon things happen.
+//! cloned or retired. Beyond that, or after force, the term is *broken*: it keeps what the surviving members have
+//! applied. Timers decide only how soon things happen.
 
 mod acceptor;
 mod closer;
+mod desk;
 mod forwarder;
 mod io;
 mod leader;
@@ -26,13 +27,14 @@ mod leader;
 use std::sync::Arc;
 
 use self::acceptor::Acceptor;
-use self::closer::Closer;
+pub use self::closer::keeping;
+use self::closer::{Closer, Wish};
+use self::desk::{Desk, NO_SLOT};
 use self::forwarder::Forwarder;
-pub use self::io::{
-    Answer, Bundle, Ground, Handover, Holding, Input, Message, Output, Request, Run, Term,
-};
+pub use self::io::{Answer, Ground, Holding, Input, Message, Output, Ran, Request, Task};
 use self::leader::Leader;
-use crate::ids::{HlcTimestamp, MILLI, MemberId, Micros, OriginId, SECOND};
+pub use crate::bundle::{Bundle, Handover, Run, Term};
+use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
 
 /// A node that has applied no bundle for this long forwards nothing, and a voter closes the term.
 const SILENCE: Micros = 1_500 * MILLI;
@@ -40,6 +42,10 @@ const SILENCE: Micros = 1_500 * MILLI;
 const PATIENCE: Micros = 2 * SECOND;
 /// What may have been lost is sent again after this long.
 const RETRY: Micros = 200 * MILLI;
+/// Timers are looked at this often.
+const TICK: Micros = 100 * MILLI;
+/// Requests or results that go together fill frames of about this size.
+const FRAME_BYTES: usize = 256 << 10;
 /// The leader makes no further bundle, and an acceptor takes none, with this much outstanding.
 const WINDOW_BYTES: usize = 2 << 20;
 
@@ -52,6 +58,8 @@ pub struct Participant {
     forwarder: Forwarder,
     acceptor: Acceptor,
     leader: Option<Leader>,
+    /// That of the last term which this run has led.
+    former: Option<Desk>,
     closer: Closer,
 }
 
@@ -69,82 +77,110 @@ impl Context<'_> {
     fn send(&mut self, to: MemberId, message: Message) {
         self.out.push(Output::Send(to, message));
     }
+
+    fn ask(&mut self, task: Task) {
+        self.out.push(Output::Task(task));
+    }
+}
+
+fn in_frames<T>(items: impl IntoIterator<Item = T>, size: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut frames, mut bytes) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        bytes += size(&item);
+        match frames.last_mut().filter(|_| bytes <= FRAME_BYTES) {
+            Some(frame) => frame.push(item),
+            None => {
+                bytes = size(&item);
+                frames.push(vec![item]);
+            }
+        }
+    }
+    frames
 }
 
 impl Participant {
-    /// `saved` is what earlier runs were asked to [save](Output::Save).
-    pub fn new(me: Run, saved: Vec<Arc<Bundle>>, ground: &dyn Ground, now: Micros) -> Self {
+    /// `saved` is what earlier runs were asked to [save](Task::Save).
+    pub fn new(me: Run, saved: Vec<Arc<Bundle>>) -> Self {
         Self {
             me,
             place: None,
-            heard: now,
-            forwarder: Forwarder::new(ground),
+            heard: 0,
+            forwarder: Forwarder::default(),
             acceptor: Acceptor::new(saved),
             leader: None,
+            former: None,
             closer: Closer::default(),
         }
     }
 
-    /// `now` is on a steady clock. Carry the outputs out in order.
-    pub fn handle(&mut self, now: Micros, ground: &dyn Ground, input: Input) -> Vec<Output> {
-        let mut cx = Context { now, me: self.me, ground, silence: 0, out: Vec::new() };
-        self.look(&mut cx);
+    /// `now` is on a steady clock. Carry the outputs out in order, and [`poll`](Self::poll) soon. Inputs that come
+    /// between two polls share their messages.
+    pub fn take(&mut self, now: Micros, ground: &dyn Ground, input: Input) -> Vec<Output> {
+        let mut cx = self.look(now, ground);
         match input {
-            Input::Wake => {}
             Input::Submit(ticket, request) => self.forwarder.submit(now, ticket, request),
             Input::Message(from, message) => self.receive(&mut cx, from, message),
             Input::Saved { term, slot } => self.acceptor.on_saved(&cx, term, slot),
-            Input::Ran { term, rows, deps, results } => {
-                if let Some(leader) = self.leader_of(term) {
-                    leader.on_ran(&mut cx, rows, deps, results);
+            Input::Ran(ran) => {
+                if let Some(leader) = self.leader_of(ran.stamp.origin) {
+                    leader.on_ran(&mut cx, ran);
                 }
             }
-        }
-        self.forwarder.poll(&mut cx);
-        if let Some(term) = ground.term() {
-            self.acceptor.poll(&mut cx, term);
-            let is_outdated = self.leader.as_mut().is_some_and(|leader| {
-                leader.poll(&mut cx);
-                leader.is_outdated(&cx)
-            });
-            self.closer.poll(&mut cx, term, is_outdated);
         }
         cx.out
     }
 
-    /// When it next needs [`Input::Wake`]. With no term and no request, that is never.
+    /// Call it after inputs, once the [`Ground`] has changed, and at [`wake_at`](Self::wake_at).
+    pub fn poll(&mut self, now: Micros, ground: &dyn Ground) -> Vec<Output> {
+        let mut cx = self.look(now, ground);
+        self.forwarder.poll(&mut cx);
+        if let Some(term) = ground.term() {
+            self.acceptor.poll(&mut cx, term);
+            let wish = self.leader.as_mut().and_then(|leader| {
+                leader.poll(&mut cx);
+                let wish = if leader.is_needless { Wish::End } else { Wish::Renew };
+                leader.is_outdated(&cx).then_some(wish)
+            });
+            self.closer.poll(&mut cx, term, wish);
+        } else if self.forwarder.has_unsent() {
+            self.closer.open(&mut cx);
+        }
+        cx.out
+    }
+
+    /// With no term and no request, that is never.
     pub fn wake_at(&self, now: Micros) -> Option<Micros> {
-        let tick = (self.place.is_some() || !self.forwarder.is_idle()).then_some(now + RETRY / 2);
+        let tick = (self.place.is_some() || !self.forwarder.is_idle()).then_some(now + TICK);
         tick.into_iter().chain(self.leader.as_ref().and_then(Leader::wake_at)).min()
     }
 
-    /// The node's next plain write must depend on this bundle, so that it never shows before a claim
-    /// that the node has acknowledged.
-    pub fn follows(&self) -> Option<HlcTimestamp> {
-        self.forwarder.follows
-    }
-
-    /// Accepts nothing more in this term, and gives what it holds of it. Force asks this of every
-    /// surviving member, for [`Handover::keeping`].
-    pub fn stop(&mut self, ground: &dyn Ground, term: OriginId) -> Holding {
-        self.acceptor.stop(ground, term)
+    /// Whether no client waits for anything that it does.
+    pub fn is_idle(&self) -> bool {
+        self.forwarder.is_idle()
+            && self.acceptor.is_idle()
+            && self.leader.as_ref().is_none_or(Leader::is_idle)
     }
 
     /// Takes in what the node has applied since the last call.
-    fn look(&mut self, cx: &mut Context) {
-        let place = cx.ground.term().map(|term| (term.id, cx.ground.applied()));
+    fn look<'a>(&mut self, now: Micros, ground: &'a dyn Ground) -> Context<'a> {
+        let place = ground.term().map(|term| (term.id, ground.applied()));
         let old = std::mem::replace(&mut self.place, place);
         if old != place {
-            self.heard = cx.now;
-            self.acceptor.forget_applied(cx.ground);
+            self.heard = now;
+            self.acceptor.forget_applied(ground);
         }
-        cx.silence = cx.now - self.heard;
+        let mut cx =
+            Context { now, me: self.me, ground, silence: now - self.heard, out: Vec::new() };
         if old.map(|it| it.0) != place.map(|it| it.0) {
             self.closer = Closer::default();
             self.acceptor.enter_term();
-            let led = cx.ground.term().filter(|term| term.leader == self.me);
-            self.leader = led.map(|term| Leader::new(cx, term));
+            if let Some(leader) = self.leader.take() {
+                self.former = Some(leader.resign(&mut cx));
+            }
+            let led = ground.term().filter(|term| term.leader == self.me);
+            self.leader = led.map(|term| Leader::new(&cx, term));
         }
+        cx
     }
 
     fn leader_of(&mut self, term: OriginId) -> Option<&mut Leader> {
@@ -153,14 +189,18 @@ impl Participant {
 
     fn receive(&mut self, cx: &mut Context, from: Run, message: Message) {
         match message {
-            Message::Forward { term, attempt, request } => {
+            Message::Forward { term, oldest, requests } => {
                 if let Some(leader) = self.leader_of(term) {
-                    leader.on_forward(cx, from, attempt, request);
+                    leader.on_forward(cx, from, oldest, requests);
+                } else if let Some(desk) = self.former.as_mut().filter(|it| it.term == term) {
+                    let mut late = Vec::from_iter(requests.iter().map(|it| it.0));
+                    late.retain(|attempt| desk.admit(cx, from, *attempt));
+                    desk.reply(cx, NO_SLOT, late.iter().map(|it| (from, *it, Default::default())));
                 }
             }
-            Message::Reply { to, attempt, term, slot, result } => {
+            Message::Reply { to, term, slot, results } => {
                 if to == self.me.origin {
-                    self.forwarder.on_reply(attempt, term, slot, result);
+                    self.forwarder.on_reply(term, slot, results);
                 }
             }
             Message::Accept(bundle) => self.acceptor.on_accept(cx, bundle),

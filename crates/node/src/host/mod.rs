@@ -426,6 +426,7 @@ impl Host {
                     | Action::Publish
                     | Action::KeepBack(_)
                     | Action::MayPrune(_)
+                    | Action::Term(_)
                     | Action::Deliver {
                         channel: Channel::Transfer | Channel::Audit, ..
                     }

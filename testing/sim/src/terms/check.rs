@@ -25,14 +25,12 @@ impl World {
             states.insert(entry.place(), (step + 1, rows.clone()));
         }
 
-        // No survivor knew of this term, so force may have kept a tail that its decree dropped.
-        let is_void = |term| self.faults.will_force && term > 0 && !states.contains_key(&(term, 0));
         let (mut done, mut counted) = (Vec::new(), Vec::new());
         for (number, op) in self.ops.iter().enumerate() {
-            if op.turned_away.is_some_and(|term| !is_void(term)) && writes.contains_key(&number) {
+            if op.is_turned_away && writes.contains_key(&number) {
                 return Err("a write that was told of no majority took effect");
             }
-            counted.extend(op.turned_away.map(|_| "refusals without a majority"));
+            counted.extend(op.is_turned_away.then_some("refusals without a majority"));
             let Some(ended) = &op.ended else { continue };
             let found = match op.kind {
                 Kind::Read => states.get(&ended.place).map(|it| (it.0, it.1 == ended.rows)),
@@ -40,7 +38,7 @@ impl World {
             };
             let has_its_disk =
                 self.members.contains(&ended.node) && self.nodes[ended.node].disk.id == ended.disk;
-            counted.push(match found.filter(|_| !is_void(ended.place.0)) {
+            counted.push(match found {
                 None if self.faults.will_force && !has_its_disk => "answers lost by force",
                 None => return Err("an answer was given and then lost"),
                 Some((_, false)) if op.kind == Kind::Read => return Err("a wrong read"),

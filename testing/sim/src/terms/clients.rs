@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use meshrow_core::ids::HlcTimestamp;
-use meshrow_core::term::{Answer, Input, Request};
+use meshrow_core::term::{Answer, Input, Ran, Request};
 
 use super::{FAULTS_END, Place, World};
 
@@ -42,8 +42,8 @@ pub(super) struct Op {
     pub ended: Option<Ended>,
     /// Whether some try has had an unknown outcome.
     pub is_unknown: bool,
-    /// If it was refused for lack of a majority, the term that its node was in.
-    pub turned_away: Option<u64>,
+    /// Whether it was refused for lack of a majority.
+    pub is_turned_away: bool,
 }
 
 pub(super) struct Ended {
@@ -122,8 +122,8 @@ impl World {
     pub(super) fn begin(&mut self, node: usize, kind: Kind) {
         let is_keyed = kind != Kind::Read && self.chance(0.6);
         let (name, host, began) = (self.rng.u64(..2), self.rng.u64(..6), self.now);
-        let (ended, is_unknown, turned_away) = Default::default();
-        self.ops.push(Op { kind, name, host, is_keyed, began, ended, is_unknown, turned_away });
+        let (ended, is_unknown, is_turned_away) = Default::default();
+        self.ops.push(Op { kind, name, host, is_keyed, began, ended, is_unknown, is_turned_away });
         self.submit(node, self.ops.len() - 1);
     }
 
@@ -145,7 +145,7 @@ impl World {
         let result = match answer {
             Answer::Decided(result) => result,
             Answer::NoMajority if !self.ops[op].is_unknown => {
-                return self.ops[op].turned_away = Some(disk.place().0);
+                return self.ops[op].is_turned_away = true;
             }
             Answer::NoMajority | Answer::Unknown => return self.give_up(op),
         };
@@ -153,6 +153,7 @@ impl World {
         disk.acknowledged = last.unwrap_or_default();
         let rows = if self.ops[op].kind == Kind::Read { visible(disk.rows()) } else { Rows::new() };
         let (at, result, place, disk) = (self.now, number_in(&result), disk.place(), disk.id);
+        self.nodes[node].memory.has_claimed = true;
         self.ops[op].ended = Some(Ended { at, result, place, rows, node, disk });
     }
 
@@ -172,7 +173,8 @@ impl World {
     }
 
     /// The leader's SQL. Sometimes it has time for only some of the requests.
-    pub(super) fn execute(&mut self, node: usize, stamp: HlcTimestamp, bodies: &[Bytes]) -> Input {
+    pub(super) fn execute(&mut self, node: usize, stamp: HlcTimestamp, batch: &[Request]) -> Input {
+        let bodies = Vec::from_iter(batch.iter().map(|it| &it.body));
         let count = if self.chance(0.1) { bodies.len().div_ceil(2) } else { bodies.len() };
         let (mut contents, mut results) = (Contents::default(), Vec::new());
         let mut rows = std::mem::take(&mut self.nodes[node].memory.copy);
@@ -199,6 +201,6 @@ impl World {
         self.contents.push(Rc::new(contents));
         let length = if self.chance(self.faults.large) { LARGE_BYTES } else { 8 };
         let rows = padded(self.contents.len() as u64 - 1, length);
-        Input::Ran { term: stamp.origin, rows, deps: Vec::new(), results }
+        Input::Ran(Ran { stamp, rows, results, ..Ran::default() })
     }
 }

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use meshrow_core::ids::OriginId;
-use meshrow_core::term::{Bundle, Handover, Term};
+use meshrow_core::term::{Bundle, Term};
 
-use super::host::{Node, View};
+use super::host::Node;
 use super::replication::Disk;
 use super::{FAULTS_END, World};
 
@@ -53,6 +52,8 @@ pub(super) struct Faults {
     pub large: f64,
     pub slowest_sync: u64,
     pub will_force: bool,
+    /// The term that force has broken.
+    pub broken: Option<u64>,
     pub clones: Vec<usize>,
     pub retired: Option<usize>,
     /// Each fault, as many times as it is likely.
@@ -268,7 +269,7 @@ impl World {
         if self.faults.will_force { self.force() } else { Ok(()) }
     }
 
-    /// Destroys most voters and one other member. The forced decree keeps all that any survivor holds.
+    /// Destroys most voters and one other member. The survivors become the voters, and must close the term.
     fn force(&mut self) -> Result<(), &'static str> {
         let mut lost = self.voters.clone();
         self.rng.shuffle(&mut lost);
@@ -276,29 +277,19 @@ impl World {
         lost.push(self.witness);
         self.members.retain(|it| !lost.contains(it));
         lost.into_iter().for_each(|it| self.kill(it));
-        for _ in 0..5 {
-            self.run_for(10_000)?;
-            let (left, places) = (self.members.clone(), |it: &usize| self.nodes[*it].disk.place());
-            let best = left.iter().copied().max_by_key(places).expect("some member is left");
-            let term = self.nodes[best].disk.place().0;
-            let stop = |node: &usize| self.ask(*node, |it, view| it.stop(view, OriginId(term)));
-            let holdings = Vec::from_iter(left.iter().map(stop));
-            let voters = std::mem::replace(&mut self.voters, left);
-            let (holdings, it) = (Vec::from_iter(&holdings), &self.nodes[best]);
-            // If no survivor knows of a term, this is the first.
-            let first = (term == 0).then(|| {
-                let acceptors = self.members.iter().map(|it| self.nodes[*it].run).collect();
-                Handover { closes: OriginId(0), end: 0, tail: vec![], leader: it.run, acceptors }
-            });
-            if let Some(handover) = Handover::keeping(&holdings, it.run, &View(self, it)).or(first)
-            {
-                self.decrees.retain(|closes, _| *closes < term);
-                self.pass(handover);
-                self.count("forced");
-                return Ok(());
-            }
-            self.voters = voters;
+        self.run_for(10_000)?;
+        // Force waits until its node has every decree that a survivor holds.
+        let places = self.members.iter().map(|it| self.nodes[*it].disk.place().0);
+        let term = places.max().expect("some member is left");
+        self.decrees.retain(|closes, _| *closes < term);
+        // With no term there is nothing to break, and a client's request asks for the first.
+        (self.voters, self.faults.broken) = (self.members.clone(), Some(term).filter(|it| *it > 0));
+        for node in self.members.clone() {
+            self.nodes[node].memory.inbox.clear();
+            let delay = self.rng.u64(..1_000);
+            self.at(delay, move |world| world.nodes[node].disk.broken = world.faults.broken);
         }
-        Err("force cannot close the term")
+        self.count("forced");
+        Ok(())
     }
 }

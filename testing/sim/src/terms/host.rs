@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use meshrow_core::ids::{HlcTimestamp, MILLI, MemberId, Micros, OriginId};
-use meshrow_core::term::{Bundle, Ground, Input, Message, Output, Participant, Run, Term};
+use meshrow_core::term::{Bundle, Ground, Input, Message, Output, Participant, Run, Task, Term};
 
 use super::clients::Rows;
 use super::replication::{Disk, Entry, Vector};
@@ -39,6 +39,9 @@ pub(super) struct Memory {
     pub copy: Rows,
     /// The operations that await an answer.
     pub open: BTreeSet<usize>,
+    /// Whether the next plain write must follow the last bundle, and the bundle that earlier ones did.
+    pub has_claimed: bool,
+    pub follows: Place,
     wakes_at: Option<u64>,
     unsynced: VecDeque<Arc<Bundle>>,
     synced_at: u64,
@@ -50,12 +53,6 @@ pub(super) enum Packet {
     Summary(Place, Vector),
     Snapshot(Rc<Disk>),
     Entries(Vec<Entry>, Vec<HlcTimestamp>),
-}
-
-impl Packet {
-    pub fn may_repeat(&self) -> bool {
-        !matches!(self, Self::Term(Message::Forward { .. }))
-    }
 }
 
 impl Node {
@@ -95,8 +92,8 @@ impl Ground for View<'_> {
         self.1.disk.ends.get(&term.0).copied()
     }
 
-    fn last_bundle(&self) -> Option<HlcTimestamp> {
-        self.1.disk.bundles().next_back().map(|it| it.stamp)
+    fn is_broken(&self) -> bool {
+        self.1.disk.broken == Some(self.1.disk.place().0)
     }
 
     fn holds(&self, stamps: &[HlcTimestamp]) -> bool {
@@ -120,6 +117,10 @@ impl Ground for View<'_> {
         world.voters.iter().map(|it| latest(MemberId(*it as u64))).collect()
     }
 
+    fn members(&self) -> Vec<MemberId> {
+        self.0.members.iter().map(|it| MemberId(*it as u64)).collect()
+    }
+
     fn is_gone(&self, member: MemberId) -> bool {
         self.0.faults.retired == Some(member.0 as usize)
     }
@@ -138,12 +139,11 @@ impl World {
 
     pub(super) fn start(&mut self, node: usize) {
         self.nodes[node].run.origin = OriginId(self.new_id());
-        self.nodes[node].memory = Memory::default();
+        self.nodes[node].memory = Memory { has_claimed: true, ..Memory::default() };
         let it = &self.nodes[node];
-        let participant =
-            Participant::new(it.run, it.disk.file.clone(), &View(self, it), self.steady(node));
+        let participant = Participant::new(it.run, it.disk.file.clone());
         self.nodes[node].participant = Some(participant);
-        self.handle(node, Input::Wake);
+        self.handle(node, None);
         let delay = self.rng.u64(..200);
         self.in_run(delay, node, move |world| world.gossip(node));
     }
@@ -164,21 +164,20 @@ impl World {
         }
     }
 
-    pub(super) fn ask<T>(
-        &mut self,
-        node: usize,
-        ask: impl FnOnce(&mut Participant, &View) -> T,
-    ) -> T {
+    fn ask<T>(&mut self, node: usize, ask: impl FnOnce(&mut Participant, &View) -> T) -> T {
         let mut participant = self.nodes[node].participant.take().expect("the node is up");
         let answer = ask(&mut participant, &View(self, &self.nodes[node]));
         self.nodes[node].participant = Some(participant);
         answer
     }
 
-    pub(super) fn handle(&mut self, node: usize, input: Input) {
+    pub(super) fn handle(&mut self, node: usize, input: impl Into<Option<Input>>) {
         let now = self.steady(node);
-        let (outputs, wake_at) =
-            self.ask(node, |it, view| (it.handle(now, view, input), it.wake_at(now)));
+        let (outputs, wake_at) = self.ask(node, |it, view| {
+            let mut outputs = input.into().map_or(Vec::new(), |input| it.take(now, view, input));
+            outputs.extend(it.poll(now, view));
+            (outputs, it.wake_at(now))
+        });
         outputs.into_iter().for_each(|output| self.carry_out(node, output));
         let Some(delay) = wake_at.map(|at| (at - now).div_ceil(MILLI)) else { return };
         let (at, memory) = (self.now + delay, &mut self.nodes[node].memory);
@@ -186,7 +185,7 @@ impl World {
             memory.wakes_at = Some(at);
             self.in_run(delay, node, move |world| {
                 if world.nodes[node].memory.wakes_at.take_if(|it| *it == at).is_some() {
-                    world.handle(node, Input::Wake);
+                    world.handle(node, None);
                 }
             });
         }
@@ -200,8 +199,8 @@ impl World {
                 }
                 self.send(node, to.0 as usize, Packet::Term(message));
             }
-            Output::Answer(op, answer) => self.on_answer(node, op as usize, answer),
-            Output::Save(bundle) => {
+            Output::Task(Task::Answer(op, answer)) => self.on_answer(node, op as usize, answer),
+            Output::Task(Task::Save(bundle)) => {
                 let longest = self.pick(&[3, 3, 30, self.faults.slowest_sync]);
                 let (time, memory) = (self.rng.u64(..=longest), &mut self.nodes[node].memory);
                 memory.synced_at = memory.synced_at.max(self.now + time);
@@ -215,9 +214,11 @@ impl World {
                     world.handle(node, saved);
                 });
             }
-            Output::Lead => self.nodes[node].memory.copy = self.nodes[node].disk.rows(),
-            Output::Execute { stamp, bodies } => {
-                let (ran, delay) = (self.execute(node, stamp, &bodies), self.rng.u64(..8));
+            Output::Task(Task::Execute { stamp, slot, requests }) => {
+                if slot == 1 {
+                    self.nodes[node].memory.copy = self.nodes[node].disk.rows();
+                }
+                let (ran, delay) = (self.execute(node, stamp, &requests), self.rng.u64(..8));
                 self.in_run(delay, node, move |world| world.handle(node, ran));
             }
             Output::Publish(bundle) => {

@@ -126,7 +126,14 @@ impl World {
         (0..world.nodes.len()).for_each(|node| world.start(node));
         let acceptors = Vec::from_iter(world.voters.iter().map(|it| world.nodes[*it].run));
         let (closes, leader) = (OriginId(0), acceptors[0]);
-        world.pass(Handover { closes, end: 0, tail: Vec::new(), leader, acceptors });
+        world.pass(Handover {
+            closes,
+            end: 0,
+            tail: Vec::new(),
+            is_census: false,
+            leader,
+            acceptors,
+        });
         world
     }
 
@@ -225,7 +232,7 @@ impl World {
             return;
         }
         let to = self.pick(&copies);
-        let twin = (packet.may_repeat() && self.chance(0.02)).then(|| packet.clone());
+        let twin = self.chance(0.02).then(|| packet.clone());
         for packet in twin.into_iter().chain([packet]) {
             let lateness = if self.chance(self.faults.late) { self.rng.u64(..3_000) } else { 0 };
             let delay = self.rng.u64(5..75) + lateness;

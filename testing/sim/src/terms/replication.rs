@@ -5,10 +5,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
-use meshrow_core::term::{Bundle, Handover, Input, Run, Term};
+use meshrow_core::term::{Bundle, Handover, Run, Term};
 
 use super::clients::{Key, Rows, number_in};
-use super::host::Packet;
+use super::host::{Node, Packet};
 use super::{Place, World};
 
 /// How many plain writes of each run a node holds. A write's number serves as its stamp's time.
@@ -55,6 +55,8 @@ pub(super) struct Disk {
     pub log: Vec<Entry>,
     pub decree: Option<Rc<Decree>>,
     pub ends: BTreeMap<u64, u64>,
+    /// The term in which it has learnt of a forced decree.
+    pub broken: Option<u64>,
     pub clock: Micros,
     /// The acceptor's.
     pub file: Vec<Arc<Bundle>>,
@@ -99,7 +101,8 @@ impl World {
         };
         let seats = handover.acceptors.iter().map(|it| it.member.0 as usize);
         if self.reached(node).into_iter().filter(heeds).count() >= self.majority()
-            && handover.closes.0 == self.last_term
+            && handover.closes.0 == self.decrees.values().last().map_or(0, |it| it.term.id.0)
+            && handover.is_census == (self.faults.broken == Some(handover.closes.0))
             && seats.eq(self.voters.iter().copied())
         {
             let decree = self.pass(handover);
@@ -211,7 +214,7 @@ impl World {
         it.disk.file.retain(|it| (it.term().0, it.slot) > place);
         let end = self.decrees.get(&place.0).map(|it| it.handover.end);
         self.require(end.is_none_or(|end| place.1 <= end), CLOSED_OUT);
-        self.handle(node, Input::Wake);
+        self.handle(node, None);
     }
 
     fn apply(&mut self, node: usize, bundle: Arc<Bundle>) {
@@ -242,10 +245,11 @@ impl World {
     }
 
     pub(super) fn write_plainly(&mut self, node: usize) {
-        let follows = self.ask(node, |it, _| it.follows());
-        let (origin, disk) = (self.nodes[node].run.origin, &mut self.nodes[node].disk);
-        let bundle = disk.bundles().rfind(|it| Some(it.stamp) == follows);
-        let follows = bundle.map_or((0, 0), |it| (it.term().0, it.slot));
+        let Node { run: Run { origin, .. }, ref mut disk, ref mut memory, .. } = self.nodes[node];
+        if std::mem::take(&mut memory.has_claimed) {
+            memory.follows = disk.bundles().next_back().map_or((0, 0), |it| (it.term().0, it.slot));
+        }
+        let follows = memory.follows;
         let count = disk.plain.entry(origin).or_default();
         *count += 1;
         let stamp = HlcTimestamp { time: *count, origin };

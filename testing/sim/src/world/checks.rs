@@ -358,6 +358,7 @@ impl World {
             Decree::Admit(_) => "decree: admission",
             Decree::Move(_) => "decree: move",
             Decree::Format(_) => "decree: format",
+            Decree::Term(_) => "decree: term",
         });
     }
 

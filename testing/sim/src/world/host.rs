@@ -303,6 +303,7 @@ impl World {
                 self.begin_transfer(host, donors, expelled, site)
             }
             Action::KeepBack(txns) => self.run_mut(host).jobs.keep_back(txns),
+            Action::Term(task) => unreachable!("no client asks for {task:?}"),
             Action::MayPrune(may) => {
                 self.run_mut(host).jobs.puts_off_pruning = !may;
                 self.later(host, HANDOFF, Step::Prune);

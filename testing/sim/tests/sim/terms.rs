@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId, SECOND};
 use meshrow_core::term::{
-    Answer, Bundle, Ground, Handover, Holding, Input, Message, Output, Participant, Request, Run,
-    Term,
+    Answer, Bundle, Ground, Holding, Input, Message, Output, Participant, Request, Run, Task, Term,
+    keeping,
 };
 use meshrow_sim::terms::{self, Counts};
 
@@ -32,11 +32,11 @@ fn a_leaders_crash_pauses_claims_for_under_three_seconds() {
 const LEADER: Run = Run { member: MemberId(1), origin: OriginId(1) };
 const ME: Run = Run { member: MemberId(2), origin: OriginId(2) };
 
-/// A node that has applied five bundles of its term, and remembers no other.
-struct Fixed(Option<Term>);
+/// A node that has applied five bundles of its term, and remembers no other. That may be broken.
+struct Fixed(Option<Term>, bool);
 
 fn in_term(id: u64) -> Fixed {
-    Fixed(Some(Term { id: OriginId(id), leader: LEADER, acceptors: vec![LEADER] }))
+    Fixed(Some(Term { id: OriginId(id), leader: LEADER, acceptors: vec![LEADER] }), false)
 }
 
 impl Ground for Fixed {
@@ -52,8 +52,8 @@ impl Ground for Fixed {
         None
     }
 
-    fn last_bundle(&self) -> Option<HlcTimestamp> {
-        None
+    fn is_broken(&self) -> bool {
+        self.1
     }
 
     fn holds(&self, _: &[HlcTimestamp]) -> bool {
@@ -72,6 +72,10 @@ impl Ground for Fixed {
         vec![LEADER]
     }
 
+    fn members(&self) -> Vec<MemberId> {
+        vec![LEADER.member, ME.member]
+    }
+
     fn is_gone(&self, _: MemberId) -> bool {
         false
     }
@@ -81,34 +85,76 @@ impl Ground for Fixed {
     }
 }
 
+fn bundle(slot: u64) -> Arc<Bundle> {
+    let stamp = HlcTimestamp { time: slot, origin: OriginId(7) };
+    Arc::new(Bundle { stamp, slot, sealed: 0, deps: Vec::new(), rows: Default::default() })
+}
+
+fn handle(node: &mut Participant, now: Micros, ground: &Fixed, input: Input) -> Vec<Output> {
+    let taken = node.take(now, ground, input);
+    taken.into_iter().chain(node.poll(now, ground)).collect()
+}
+
+/// A node that has sent a request in term 7, and the leader's reply that names slot 3.
+fn awaiting_reply() -> (Participant, Input) {
+    let mut node = Participant::new(ME, Vec::new());
+    let request = Request { after: Vec::new(), body: "claim".into() };
+    let sent = handle(&mut node, 0, &in_term(7), Input::Submit(9, request));
+    let [Output::Send(_, Message::Forward { term, requests, .. })] = &sent[..] else {
+        panic!("{sent:?}");
+    };
+    let results = vec![(requests[0].0, "won".into())];
+    (node, Input::Message(LEADER, Message::Reply { to: ME.origin, term: *term, slot: 3, results }))
+}
+
+fn is_unknown(outputs: &[Output]) -> bool {
+    matches!(outputs, [Output::Task(Task::Answer(9, Answer::Unknown))])
+}
+
 #[test]
 fn a_tail_ends_at_its_first_gap() {
-    let bundle = |slot| {
-        let stamp = HlcTimestamp { time: slot, origin: OriginId(7) };
-        Arc::new(Bundle { stamp, slot, deps: Vec::new(), rows: Default::default() })
-    };
-    let holding = Holding { applied: 5, tail: [6, 7, 9].map(bundle).into() };
-    let handover = Handover::keeping(&[&holding], ME, &in_term(7)).unwrap();
+    let holding = Holding { applied: 5, tail: [6, 7, 9].map(bundle).into(), is_final: false };
+    let handover = keeping(&[&holding], ME, &in_term(7)).unwrap();
     assert_eq!((handover.end, handover.tail), (7, [6, 7].map(bundle).into()));
 }
 
 #[test]
 fn a_reply_from_a_forgotten_term_leaves_the_outcome_unknown() {
-    let mut node = Participant::new(ME, Vec::new(), &in_term(7), 0);
-    let request = Request { after: Vec::new(), body: "claim".into() };
-    let sent = node.handle(0, &in_term(7), Input::Submit(9, request));
-    let [Output::Send(_, Message::Forward { term, attempt, .. })] = sent[..] else {
-        panic!("{sent:?}");
+    let (mut node, reply) = awaiting_reply();
+    let mut outputs = handle(&mut node, 1, &in_term(8), reply);
+    outputs.extend(node.poll(2 * SECOND, &in_term(8)));
+    assert!(is_unknown(&outputs), "{outputs:?}");
+}
+
+#[test]
+fn no_client_hears_of_a_broken_term_before_its_end() {
+    let ((mut node, reply), broken) = (awaiting_reply(), Fixed(in_term(7).0, true));
+    let mut outputs = handle(&mut node, 1, &broken, reply);
+    outputs.extend(node.poll(2 * SECOND, &broken));
+    assert!(is_unknown(&outputs), "{outputs:?}");
+}
+
+#[test]
+fn a_broken_term_ends_without_a_tail_once_every_member_has_given_its_last_word() {
+    let term = Term { id: OriginId(7), leader: ME, acceptors: vec![LEADER] };
+    let (mut node, broken) = (Participant::new(LEADER, Vec::new()), Fixed(Some(term), true));
+    node.poll(0, &broken);
+    let mut proposal_after = |from, is_final| {
+        let holding = Holding { applied: 5, tail: vec![bundle(6)], is_final };
+        let stopped = Input::Message(from, Message::Stopped { term: OriginId(7), holding });
+        handle(&mut node, 2 * SECOND, &broken, stopped).into_iter().find_map(|it| match it {
+            Output::Propose(it) => Some((it.end, it.tail.len(), it.is_census)),
+            _ => None,
+        })
     };
-    let reply = Message::Reply { to: ME.origin, attempt, term, slot: 3, result: "won".into() };
-    let mut outputs = node.handle(1, &in_term(8), Input::Message(LEADER, reply));
-    outputs.extend(node.handle(2 * SECOND, &in_term(8), Input::Wake));
-    assert!(matches!(outputs[..], [Output::Answer(9, Answer::Unknown)]), "{outputs:?}");
+    assert_eq!(proposal_after(LEADER, true), None);
+    assert_eq!(proposal_after(ME, false), None);
+    assert_eq!(proposal_after(ME, true), Some((5, 0, true)));
 }
 
 #[test]
 fn with_no_term_it_sends_nothing_and_sets_no_timer() {
-    let mut node = Participant::new(LEADER, Vec::new(), &Fixed(None), 0);
-    assert!(node.handle(60 * SECOND, &Fixed(None), Input::Wake).is_empty());
+    let mut node = Participant::new(LEADER, Vec::new());
+    assert!(node.poll(60 * SECOND, &Fixed(None, false)).is_empty());
     assert_eq!(node.wake_at(60 * SECOND), None);
 }

@@ -99,6 +99,10 @@ pub struct Status {
     pub stranded: u64,
     /// Live queries that this node follows.
     pub subscriptions: u64,
+    /// The followers that this node is sending its changes to.
+    pub followers: u64,
+    /// Present if this node is a follower.
+    pub following: Option<Following>,
     /// The snapshot that this node is getting.
     pub snapshot: Option<Snapshot>,
     /// What needs an operator, though the node may go on answering.
@@ -128,8 +132,25 @@ impl Status {
     pub fn is_stale(&self) -> bool {
         /// Twice what a healthy node shows.
         const STALE_SECONDS: f64 = 5.0;
-        !self.peers.is_empty() && self.stale_seconds.is_none_or(|stale| stale > STALE_SECONDS)
+        let delay = self.following.as_ref().map(|it| it.delay_seconds);
+        (delay.is_some() || !self.peers.is_empty())
+            && self.stale_seconds.is_none_or(|stale| stale > STALE_SECONDS + delay.unwrap_or(0.))
     }
+}
+
+/// What a follower says of itself. The counts are since it started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Following {
+    /// The URL of the node that it is getting rows from.
+    pub upstream: Option<String>,
+    pub paused: bool,
+    pub delay_seconds: f64,
+    pub bytes_in: u64,
+    /// How often it has compared all of its rows with an upstream's.
+    pub comparisons: u64,
+    /// How often it has gone back to rows that lack a write which it had shown.
+    pub setbacks: u64,
 }
 
 /// A node's part in carrying its region's writes. It moves to another node every 15 minutes.

@@ -15,6 +15,7 @@
 //! | [`term`], [`bundle`] | The protocol of linearizable tables |
 //! | [`writer`] | Scheduling and batching the writer's jobs |
 //! | [`replica`] | Crash recovery, and installing a snapshot |
+//! | [`follow`] | Read-only copies that are not members |
 //!
 //! The comments use the manual's words, and these:
 //!
@@ -42,6 +43,7 @@ pub mod consensus;
 pub mod control;
 pub mod engine;
 pub mod fleet_state;
+pub mod follow;
 pub mod ids;
 pub mod lane;
 pub mod mapped;

@@ -37,6 +37,10 @@ pub enum Error {
     NotEmpty(PathBuf),
     #[error("{} holds no data to found a fleet from", .0.display())]
     NoData(PathBuf),
+    #[error("{} belongs to a follower: give it `follow`, or use another directory", .0.display())]
+    OfFollower(PathBuf),
+    #[error("{} belongs to a member: a follower needs a directory of its own", .0.display())]
+    OfMember(PathBuf),
     /// The files cannot all be believed.
     #[error("{0}")]
     Damaged(String),

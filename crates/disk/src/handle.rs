@@ -36,8 +36,8 @@ type WriterThread = JoinHandle<Result<(), Error>>;
 /// A running data directory. Clones share it.
 #[derive(Clone)]
 pub struct Disk {
-    shared: Arc<Shared>,
-    writer: Arc<Mutex<Option<WriterThread>>>,
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) writer: Arc<Mutex<Option<WriterThread>>>,
 }
 
 impl Disk {

@@ -18,12 +18,14 @@
 //! | `recovery` | Opening the directory after a stop, a crash or damage |
 //! | `integrity` | Background checks of pages and rows |
 //! | `stranded` | Writes that the fleet can no longer merge |
+//! | [`follow`] | A follower's copy, and what a node sends to its followers |
 //! | `threads` | Starting the threads, and the state that they share |
 
 mod client;
 mod coverage;
 mod directory;
 mod error;
+pub mod follow;
 mod handle;
 mod integrity;
 mod large;

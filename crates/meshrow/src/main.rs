@@ -11,6 +11,7 @@ mod destination;
 mod dump;
 mod exec;
 mod fleet;
+mod follow;
 mod history;
 mod import;
 mod member;
@@ -74,6 +75,9 @@ enum Command {
     Choose(choose::Args),
     /// List the members, or remove one from the fleet
     Member(member::Args),
+    /// Pause, resume or rewind a follower
+    #[command(hide = true)]
+    Follow(follow::Args),
     /// List, replay or discard writes that the fleet can no longer merge
     Stranded(stranded::Args),
     /// Save a node's tables to one file, while it runs
@@ -109,6 +113,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Verify(args) => verify::run(args),
         Command::Choose(args) => choose::run(args),
         Command::Member(args) => member::run(args),
+        Command::Follow(args) => follow::run(args),
         Command::Stranded(args) => stranded::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Dump(args) => dump::run(args),

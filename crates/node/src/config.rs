@@ -13,6 +13,7 @@ use meshrow_history::Bounds;
 use serde::Deserialize;
 
 use crate::access::{Access, AccessOptions};
+use crate::follower::Follow;
 use crate::seeds::Seed;
 use crate::text_file::read_text;
 use crate::ticket::Ticket;
@@ -83,6 +84,28 @@ pub struct Options {
     /// A file that holds such a ticket. It may be missing, so delete it once the node has joined
     #[arg(long, env = "MESHROW_TICKET_FILE", value_name = "FILE")]
     pub ticket_file: Option<PathBuf>,
+
+    /// Be a read-only follower of the first of these nodes that answers, and no member
+    #[arg(long, env = "MESHROW_FOLLOW", value_name = "URL", value_delimiter = ',', hide = true)]
+    pub follow: Vec<String>,
+
+    /// A follower's token from its upstreams' tokens file. It copies the tables that this may read
+    #[arg(
+        long,
+        env = "MESHROW_ACCESS_TOKEN",
+        value_name = "TOKEN",
+        hide_env_values = true,
+        hide = true
+    )]
+    pub access_token: Option<String>,
+
+    /// A file that holds that token
+    #[arg(long, env = "MESHROW_ACCESS_TOKEN_FILE", value_name = "FILE", hide = true)]
+    pub access_token_file: Option<PathBuf>,
+
+    /// A follower shows each change only after this long, such as 90s or 5m [default: at once]
+    #[arg(long, env = "MESHROW_DELAY", value_name = "TIME", hide = true)]
+    pub delay: Option<String>,
 
     /// Make writes strict unless a request says otherwise
     #[arg(long, env = "MESHROW_STRICT", value_name = "BOOL", value_parser = BoolishValueParser::new())]
@@ -183,6 +206,8 @@ pub struct Config {
     /// The secret that was given. Without one, the node uses the secret in its directory.
     pub secret: Option<String>,
     pub(crate) ticket: Option<Ticket>,
+    /// Present if the node is a follower.
+    pub follow: Option<Follow>,
     pub strict: bool,
     pub replaced_grace: Option<Duration>,
     /// Lets pruning go on after a crash with no operator. It is off, because a member that was only cut
@@ -229,6 +254,7 @@ impl Options {
         let (budget, bytes) = (Budget::default(), |mbit| u64::from(mbit) * 125_000);
         let config = Config {
             given: self.clone(),
+            follow: Follow::of(&self, &file)?,
             dir: std::path::absolute(self.dir.or(file.dir).unwrap_or_else(|| DEFAULT_DIR.into()))
                 .context("`dir` is not a usable path")?,
             name: self.name.or(file.name).unwrap_or_else(host_name),
@@ -279,8 +305,14 @@ impl Options {
                 .map_err(|error| without_values(&error, &text))
                 .with_context(|| format!("{} is not a valid configuration", path.display()))?;
         let base = path.parent().unwrap_or(Path::new(""));
-        let paths =
-            [&mut file.dir, &mut file.secret_file, &mut file.ticket_file].into_iter().flatten();
+        let paths = [
+            &mut file.dir,
+            &mut file.secret_file,
+            &mut file.ticket_file,
+            &mut file.access_token_file,
+        ]
+        .into_iter()
+        .flatten();
         for relative in paths.chain(file.clients.paths()) {
             *relative = base.join(&relative);
         }
@@ -315,7 +347,7 @@ impl Config {
             );
         }
         ensure!(
-            self.http != self.peer || self.http.port() == 0,
+            self.http != self.peer || self.http.port() == 0 || self.follow.is_some(),
             "`http` and `peer` are both {}: give each its own port",
             self.http
         );

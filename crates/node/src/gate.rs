@@ -34,6 +34,7 @@ pub(crate) struct Gate {
     joined_at: Option<Instant>,
     ready_at: Option<Instant>,
     stopping: bool,
+    is_follower: bool,
 }
 
 impl Gate {
@@ -53,6 +54,15 @@ impl Gate {
     /// The disk is too full to start, and its file holds all that the node ever showed.
     pub fn found_intact(&mut self) {
         self.caught_up = true;
+    }
+
+    pub fn of_ready_follower() -> Self {
+        Self { is_follower: true, caught_up: true, ..Self::default() }
+    }
+
+    /// A follower has no engine, and never takes writes.
+    pub fn follow(&mut self, may_answer: bool) {
+        (self.is_follower, self.caught_up) = (true, may_answer);
     }
 
     pub fn failed(&mut self, cause: String) {
@@ -146,6 +156,12 @@ impl Gate {
         let obstacle = self.obstacle.as_ref().unwrap_or(&engine::Obstacle::NoPeer);
         let (state, reason) = match (self.engine, &self.failure) {
             _ if self.stopping => (State::Stopping, "it is shutting down".into()),
+            _ if self.is_follower && self.caught_up => {
+                return Health { state: State::Ready, reason: None };
+            }
+            _ if self.is_follower => {
+                (State::CatchingUp, "it has yet to catch up with an upstream".into())
+            }
             _ if self.left.is_some() => {
                 (State::Stopping, "it has left its fleet; stop it, and delete its directory".into())
             }

@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `run`, `config` | Start-up, shutdown and settings |
 //! | `host` | The engine's event loop |
+//! | `follower` | What a follower has in its place |
 //! | `node` | Each operation that a client can ask for. Begin with `write` and `read` |
 //! | `http` | The HTTP routes, which call [`Node`] |
 //! | `threads`, `listen` | The threads and sockets that serve clients |
@@ -21,6 +22,7 @@ mod budget;
 mod certificate;
 mod clock;
 mod config;
+mod follower;
 mod gate;
 mod host;
 mod http;
@@ -45,6 +47,7 @@ mod vitals;
 pub use access::{Access, AccessOptions};
 pub use budget::make_room_for_files;
 pub use config::{Config, LogFormat, Options};
+pub use follower::{Follow, Order, READ_ONLY};
 pub use listen::{Arrival, keep_place};
 pub use meshrow_disk::{Reading, check_backup};
 pub use meshrow_store::{Caller, Role};

@@ -7,16 +7,20 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use meshrow_core::control::MemberInfo;
 use meshrow_core::ids::Address;
+use meshrow_disk::follow::{Following, Settings};
 use meshrow_disk::{Directory, Disk};
 use meshrow_net::{Links, Transport};
 use rustix::process::Signal;
 use tokio::net::TcpListener;
 use tokio::runtime;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinHandle;
 
 use crate::clock::Clock;
+use crate::follower::{self, Follow, Follower};
 use crate::gate::Gate;
 use crate::host::{Host, Input, Link};
+use crate::node::Part;
 use crate::threads::ClientThreads;
 use crate::{Config, Node, http, listen, prompt, secret, seeds, vitals};
 
@@ -63,7 +67,10 @@ pub fn run<F: Future<Output = ()> + Send + 'static>(
     let engine = runtime::Builder::new_current_thread().enable_all().build()?;
     // Other nodes wait for what this thread forwards.
     prompt::set(true);
-    let outcome = engine.block_on(live(config, &clients, postgres));
+    let outcome = match config.follow.clone() {
+        Some(settings) => engine.block_on(follow(config, &settings, &clients, postgres)),
+        None => engine.block_on(live(config, &clients, postgres)),
+    };
     clients.stop();
     // A DNS lookup is not worth waiting for.
     engine.shutdown_background();
@@ -97,13 +104,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
         links,
     })
     .await?;
-    let listener = listen::for_clients(config.http, &clients.first)
-        .with_context(|| format!("cannot listen for HTTP on {}", config.http))?;
-    let pg_listener = config.pg.map(|address| {
-        listen::for_clients(address, &clients.first)
-            .with_context(|| format!("cannot listen for PostgreSQL clients on {address}"))
-    });
-    let pg_listener = pg_listener.transpose()?;
+    let (listener, pg_listener) = open_ports(&config, clients)?;
     let member_info = member_info(&config, transport.advertised(), listener.local_addr()?);
     directory.assign_to(member_info.clone());
     if let Some(secret) = founding_secret {
@@ -117,26 +118,27 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     let (link, inputs) = Link::channel();
     let member = directory.member();
     let disk = start_disk(&config, directory, clock.clone(), link.clone())?;
-    let node =
-        Node::new(config.clone(), disk.clone(), link.clone(), transport.clone(), clients.clone());
+    let node = Node::new(
+        config.clone(),
+        disk.clone(),
+        link.clone(),
+        Part::Member(transport.clone()),
+        clients.clone(),
+    );
     tokio::spawn(vitals::take_pulse(link.clone()));
     tokio::spawn(seeds::follow(config.seeds, move |seeds| link.send(Input::Seeds(seeds))));
-    clients.first.spawn(node.clone().sample_rate());
     tokio::spawn(node.clone().follow_members());
     tokio::spawn(node.clone().settle_votes());
     tokio::spawn(node.clone().renew_schema());
-    tokio::spawn(node.clone().watch_certificate());
-    tokio::spawn(node.clone().reload_at_each(hang_ups));
-    let serving = clients.first.spawn(http::serve(listener, node.clone()));
-    let pg = pg_listener.map(|listener| postgres(node.clone(), listener)).transpose();
-    let pg = pg.inspect_err(|_| drop(disk.stop()))?.map(|task| clients.first.spawn(task));
+    let ports = serve(&node, clients, (listener, pg_listener), hang_ups, postgres);
+    let ports = ports.inspect_err(|_| drop(disk.stop()))?;
     let shutdown = async {
         interrupted.await;
         // A second signal is for an operator who will not wait.
         let hurried = interruption()?;
         meshrow_store::allow_restart(false);
         node.change_gate(Gate::stop);
-        for port in [Some(serving), pg].into_iter().flatten() {
+        for port in ports {
             node.announce_stop_during(port).await?;
         }
         node.hand_over(hurried).await
@@ -148,6 +150,96 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     disk.stop().context("the data directory could not be synced, and is left as by a crash")?;
     tracing::info!("stopped");
     outcome
+}
+
+/// A follower's life, which has no engine and no peers.
+async fn follow<F: Future<Output = ()> + Send + 'static>(
+    config: Config,
+    settings: &Follow,
+    clients: &Arc<ClientThreads>,
+    postgres: fn(Node, TcpListener) -> Result<F>,
+) -> Result<()> {
+    let (interrupted, hang_ups) = (interruption()?, signal(SignalKind::hangup())?);
+    let directory = Directory::lock_for_follower(&config.dir)?;
+    meshrow_store::keep_temporary_files_in(&directory.scratch())?;
+    let (listener, pg_listener) = open_ports(&config, clients)?;
+    let pg =
+        pg_listener.as_ref().map(TcpListener::local_addr).transpose()?.map(|it| it.to_string());
+    let scheme = if config.access.tls().is_some() { "https" } else { "http" };
+    tracing::info!(
+        name = config.name,
+        http = format!("{scheme}://{}", listener.local_addr()?),
+        pg,
+        "listening"
+    );
+
+    meshrow_store::set_direct_apply(config.direct_apply);
+    let history = meshrow_history::Bounds { bytes: 0, ..config.history };
+    let (upstreams, delay) = (settings.upstreams.len(), settings.delay);
+    let (disk, following) = Following::start(
+        directory,
+        meshrow_disk::Options { history, ..Default::default() },
+        Settings { upstreams, delay, trusts_disk: config.trust_disk },
+    )?;
+    let follower = Arc::new(Follower::new(following, settings)?);
+    // Whatever asks the engine is told that there is none.
+    let (engine, _) = Link::channel();
+    let node = Node::new(
+        config,
+        disk.clone(),
+        engine.clone(),
+        Part::Follower(follower.clone()),
+        clients.clone(),
+    );
+    node.change_gate(|gate| gate.follow(false));
+    let link = follower::Link::new(node.clone(), follower.clone());
+    tokio::spawn(vitals::take_pulse(engine));
+    let ports = serve(&node, clients, (listener, pg_listener), hang_ups, postgres);
+    let ports = ports.inspect_err(|_| drop(disk.stop()))?;
+    let shutdown = async {
+        interrupted.await;
+        node.change_gate(Gate::stop);
+        futures_util::future::try_join_all(ports).await
+    };
+    let outcome = tokio::select! {
+        never = link.run() => match never {},
+        never = node.mind_copy(&follower) => match never {},
+        outcome = shutdown => outcome,
+    };
+    disk.stop().context("the data directory could not be synced, and is left as by a crash")?;
+    tracing::info!("stopped");
+    Ok(outcome.map(drop)?)
+}
+
+/// For HTTP, and for PostgreSQL if that is on.
+fn open_ports(
+    config: &Config,
+    clients: &ClientThreads,
+) -> Result<(TcpListener, Option<TcpListener>)> {
+    let listener = listen::for_clients(config.http, &clients.first)
+        .with_context(|| format!("cannot listen for HTTP on {}", config.http))?;
+    let pg_listener = config.pg.map(|address| {
+        listen::for_clients(address, &clients.first)
+            .with_context(|| format!("cannot listen for PostgreSQL clients on {address}"))
+    });
+    Ok((listener, pg_listener.transpose()?))
+}
+
+/// Starts what members and followers both do for clients. Gives the tasks of the ports.
+fn serve<F: Future<Output = ()> + Send + 'static>(
+    node: &Node,
+    clients: &ClientThreads,
+    (listener, pg_listener): (TcpListener, Option<TcpListener>),
+    hang_ups: tokio::signal::unix::Signal,
+    postgres: fn(Node, TcpListener) -> Result<F>,
+) -> Result<Vec<JoinHandle<()>>> {
+    clients.first.spawn(node.clone().sample_rate());
+    clients.first.spawn(node.clone().tend_followers());
+    tokio::spawn(node.clone().watch_certificate());
+    tokio::spawn(node.clone().reload_at_each(hang_ups));
+    let serving = clients.first.spawn(http::serve(listener, node.clone()));
+    let pg = pg_listener.map(|listener| postgres(node.clone(), listener)).transpose()?;
+    Ok([serving].into_iter().chain(pg.map(|task| clients.first.spawn(task))).collect())
 }
 
 fn found(

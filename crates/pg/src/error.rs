@@ -201,6 +201,7 @@ impl From<ApiError> for Error {
             Code::BadRequest => "42P02",
             Code::BadSql => by_words(&error.error, "42000"),
             Code::Constraint => by_words(&error.error, "23000"),
+            Code::Forbidden if error.error.starts_with(meshrow_node::READ_ONLY) => state::READ_ONLY,
             Code::Forbidden => state::NOT_ALLOWED,
             Code::Unauthorized => state::NOT_AUTHORIZED,
             Code::NotFound => state::UNDEFINED_OBJECT,

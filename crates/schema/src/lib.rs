@@ -14,10 +14,12 @@
 //! | `lexer`, `syntax`, `text` | Tokenising SQL, and finding the parts of DDL |
 //! | `fit`, `names` | Reading row changes that were made under an earlier schema |
 //! | `released`, `tidy` | Reading what earlier releases stored |
+//! | `conform` | Giving a follower its upstream's schema |
 
 mod catalog;
 mod change;
 pub mod computed;
+mod conform;
 mod constraints;
 mod defaults;
 mod diff;
@@ -48,6 +50,7 @@ mod weight;
 
 pub use catalog::{Affinity, Catalog, Column, Generated, Index, KeyPart, Table, View};
 pub use change::{Change, apply, apply_lazily};
+pub use conform::{conform, kept_indexes};
 pub use constraints::Check;
 pub use diff::{Diff, DiffStep, diff, is_blank};
 pub use error::Error;

@@ -59,7 +59,7 @@ fn default_of(definition: Tokens) -> Option<std::ops::Range<usize>> {
 
 /// Lists the node's own objects first, then tables, indexes and views, each in the order of their
 /// creation. An earlier release's compaction forgot all but that order.
-fn sort(conn: &Connection) -> Result<(), Error> {
+pub(crate) fn sort(conn: &Connection) -> Result<(), Error> {
     let mut misplaced = conn.prepare(
         r"SELECT * FROM (
               SELECT id, row_number() OVER (ORDER BY own NULLS LAST, type <> 'table', type, id) AS place

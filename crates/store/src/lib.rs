@@ -64,6 +64,7 @@ pub use integrity::unreadable::{allow_restart, has_restarted, prepare_restart};
 pub use memory::spool::Spool;
 pub use memory::{configure, give_back};
 pub use meshrow_values::clock;
+pub use read::by_key::{Connected, KeyedTable};
 pub use read::drain::{Lease, ReadKind};
 pub use read::feed::{Commit, Feed, Follower};
 pub use read::readers::{Moment, Readers};

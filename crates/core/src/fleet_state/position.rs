@@ -132,7 +132,7 @@ impl FleetState {
         self.fleet.0 ^ self.landmark(number).filter(|_| is_recent).map_or(0, u64::from)
     }
 
-    fn position_of(&self, writes: Vec<(OriginId, LastWrite)>) -> Position {
+    pub(super) fn position_of(&self, writes: Vec<(OriginId, LastWrite)>) -> Position {
         let floor = self.prune_point();
         let top = writes.iter().map(|(_, wrote)| wrote.time).fold(floor, Micros::max);
         let usual = u64::BITS - SPARE_BITS - (self.origins.len() + 1).ilog2();

@@ -24,6 +24,7 @@
 //!   the key of a row that differs, in postcard, then a CRC-32. A file that fails that check stands
 //!   for every table.
 //! - `clock-leapt`, `clock-lost`: Empty. One is there while the node cannot believe its clock.
+//! - `follower`, `paused`: Empty. They are there in a follower's directory, and while it is paused.
 //! - `restoring`: JSON: the stage that an unfinished restore has reached.
 //! - `stranded.db`: SQLite. Table `effects` has a row for each stranded row change: its stamp, the
 //!   change as SQL, the encoded effect, and the CRC-32 of stamp and effect. Table `basis_of` gives
@@ -64,6 +65,7 @@ use crate::recovery::set_aside;
 use crate::{Error, recovery};
 
 pub(crate) const DB: &str = "data.db";
+const FOLLOWER: &str = "follower";
 const LOCK: &str = "lock";
 const SCRATCH: &str = "tmp";
 /// The start of the name of a [`Directory::scratch_folder`].
@@ -98,6 +100,28 @@ impl Drop for Directory {
 impl Directory {
     /// Locks the directory, creating it if need be.
     pub fn lock(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let dir = Self::lock_any(path)?;
+        if dir.path.join(FOLLOWER).try_exists()? {
+            Err(Error::OfFollower(dir.path.clone()))
+        } else {
+            Ok(dir)
+        }
+    }
+
+    /// The same for a follower. No member can use the directory afterwards.
+    pub fn lock_for_follower(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let dir = Self::lock_any(path)?;
+        if !dir.path.join(FOLLOWER).try_exists()? {
+            if Identity::load(&dir)?.is_some() || !dir.is_empty()? {
+                return Err(Error::OfMember(dir.path.clone()));
+            }
+            File::create(dir.path.join(FOLLOWER))?;
+            meshrow_log::sync_dir(&dir.path)?;
+        }
+        Ok(dir)
+    }
+
+    fn lock_any(path: impl AsRef<Path>) -> Result<Self, Error> {
         let unusable = |source| Error::Unusable { path: path.as_ref().to_owned(), source };
         create_private(path.as_ref()).map_err(unusable)?;
         let path = fs::canonicalize(&path).map_err(unusable)?;
@@ -199,7 +223,7 @@ impl Directory {
 
     /// A folder in [`scratch`](Self::scratch), which goes when it is dropped, or after a crash.
     pub(crate) fn scratch_folder(&self) -> io::Result<TempDir> {
-        tempfile::Builder::new().prefix(SCRATCH_FOLDER).tempdir_in(self.scratch())
+        folder_in(&self.scratch())
     }
 
     /// Whether the directory has never held any of a fleet's data.
@@ -218,6 +242,10 @@ fn create_private(path: &Path) -> io::Result<()> {
         tracing::warn!("any user of this machine can read every row: run `chmod o= {path}`");
     }
     Ok(())
+}
+
+pub(crate) fn folder_in(scratch: &Path) -> io::Result<TempDir> {
+    tempfile::Builder::new().prefix(SCRATCH_FOLDER).tempdir_in(scratch)
 }
 
 /// Makes the folder again if it was removed. If that fails, so does whatever uses it.

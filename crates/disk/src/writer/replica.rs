@@ -17,7 +17,7 @@ use crate::directory::saved_fleet_state::SavedFleetState;
 use crate::large::Ready;
 use crate::large::peer::Prepared;
 
-const APPLIED: &str = "applied";
+pub const APPLIED: &str = "applied";
 const FLEET_STATE: &str = "ledger";
 /// A commit saves the fleet state after this much log, since a full disk can give up only the log
 /// that comes before.

@@ -117,7 +117,7 @@ fn parse_within_budget<T>(
 }
 
 /// Takes memory only as the bytes arrive, so a client that sends nothing holds none.
-async fn read(body: &mut Body, limit: usize) -> Result<Bytes, ApiError> {
+pub(super) async fn read(body: &mut Body, limit: usize) -> Result<Bytes, ApiError> {
     let mut whole = Vec::new();
     loop {
         let least = whole.len().saturating_add(body.size_hint().lower() as usize);

@@ -22,6 +22,7 @@ fn required_role(method: &Method, path: &str) -> Option<Role> {
         "/v1/health" => None,
         "/" | "/refresh.js" | "/metrics" | "/v1/status" | "/v1/members" => Some(Role::Metrics),
         "/v1/transactions" => Some(Role::Write),
+        super::follow::FOLLOW => Some(Role::Read),
         "/v1/verify" => Some(Role::Admin),
         _ if ["/v1/stranded", "/v1/backup", "/v1/undo"].iter().any(|it| path.starts_with(it)) => {
             Some(Role::Admin)

@@ -3,6 +3,7 @@
 mod body;
 mod confirmed;
 mod connection;
+mod follow;
 mod guard;
 mod history;
 mod live;

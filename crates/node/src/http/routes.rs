@@ -19,7 +19,7 @@ use super::body::{self, MAX_OTHER_BYTES, MAX_TRANSACTION_BYTES};
 use super::ndjson::Lines;
 use super::params::Params;
 use super::reply::{self, Failure, Reply, json};
-use super::{history, live};
+use super::{follow, history, live};
 use super::{metrics, page};
 use crate::node::Word;
 use crate::{Caller, Node, ReadOptions, WaitOptions, WriteOptions, record};
@@ -49,8 +49,10 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/leave", post(leave))
         .route("/v1/stranded", get(stranded))
         .route("/v1/stranded/discard", post(discard_stranded))
+        .route(follow::FOLLOW, post(follow::serve))
+        .route("/v1/follow/{order}", post(follow::obey))
         .route_layer(map_request(refuse_params));
-    Router::new()
+    let routes = Router::new()
         .route(TRANSACTIONS, post(transact))
         .route(
             "/v1/migrations",
@@ -74,7 +76,9 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/members/{who}/evict", post(evict))
         .route("/v1/tickets", post(issue_ticket))
         .route("/v1/stranded/replay", post(replay_stranded))
-        .merge(without_params)
+        .merge(without_params);
+    let refusal = map_request(follow::refuse_member_routes);
+    if node.is_follower() { routes.route_layer(refusal) } else { routes }
         .fallback(unknown_path)
         .method_not_allowed_fallback(wrong_method)
         .with_state(App { node })

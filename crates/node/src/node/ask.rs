@@ -103,7 +103,7 @@ impl Node {
         question: impl FnOnce(u64) -> Message,
     ) -> Option<Message> {
         let (id, (sender, mut replies)) = (fastrand::u64(..), mpsc::channel(4));
-        if address == self.0.transport.advertised() {
+        if address == self.transport().advertised() {
             return self.answer(question(id)).await;
         }
         self.0.questions.asked.lock().insert(id, sender);

@@ -124,7 +124,7 @@ impl Node {
     /// Tells the transport whom to talk to. Only the engine's thread may, so that no older word wins.
     /// Says whether the new judge asks for more than the fleet's secret.
     pub(crate) fn judge_peers_by(&self, fleet_state: &FleetState, me: MemberId) -> bool {
-        let (transport, ticket) = (&self.0.transport, self.0.ticket.lock());
+        let (transport, ticket) = (self.transport(), self.0.ticket.lock());
         let judge = ticket::judge(fleet_state, (me, transport.public_key()), ticket.as_ref());
         let is_new = judge.is_choosy();
         // A node that has set its damaged files aside still knows whom it trusted.

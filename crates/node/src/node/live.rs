@@ -93,6 +93,7 @@ impl Node {
     /// Those that do not read a refused table can begin again at once.
     pub(crate) fn end_live_queries(&self) {
         self.0.live.end_all(REFUSALS_CHANGED);
+        self.0.followers.upstream.end_streams();
     }
 
     /// Closing the gate ends every subscription, but not one that began just after.

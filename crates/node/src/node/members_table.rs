@@ -10,6 +10,7 @@ use meshrow_core::overlay::Peer;
 use meshrow_store::{MemberRow, set_members};
 
 use super::{Node, unblock};
+use crate::follower::encode_members;
 use crate::host::Running;
 
 const REFRESH: Duration = Duration::from_secs(1);
@@ -75,15 +76,20 @@ impl Sighting {
 }
 
 impl Node {
+    pub(crate) fn show_member_rows(&self, rows: Vec<MemberRow>) {
+        if set_members(rows) {
+            self.0.live.members_changed();
+            self.0.followers.upstream.set_members(encode_members(&meshrow_store::members()));
+        }
+    }
+
     pub(crate) fn show_members(&self, mut sighting: Sighting) {
         let distances = self.0.distances.lock();
         for row in &mut sighting.rows {
             row.rtt_ms = if row.is_self { Some(0) } else { distances.millis(&row.region) };
         }
         drop(distances);
-        if set_members(sighting.rows) {
-            self.0.live.members_changed();
-        }
+        self.show_member_rows(sighting.rows);
         let mut judged = self.0.judged.lock();
         if sighting.has_judged_all {
             *judged = Judged::Now;

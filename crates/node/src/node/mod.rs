@@ -10,6 +10,7 @@ mod decree;
 mod distances;
 mod eviction;
 mod figures;
+mod following;
 mod handover;
 mod history;
 mod leaving;
@@ -26,6 +27,7 @@ mod status;
 mod stranded;
 mod unbuilt;
 mod undecided;
+mod upstream;
 mod verdict;
 mod verify;
 mod wait;
@@ -38,6 +40,7 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code};
 use meshrow_core::ids::Address;
 use meshrow_disk::Disk;
+use meshrow_disk::follow::Upstream;
 use meshrow_live::Live;
 use meshrow_net::Transport;
 use meshrow_store::{Readers, Rehearsals};
@@ -53,9 +56,11 @@ pub use self::history::UndoOptions;
 pub(crate) use self::members_table::Sighting;
 pub use self::read::ReadOptions;
 pub use self::retirement::Word;
+pub(crate) use self::upstream::shortfall;
 pub use self::wait::WaitOptions;
 pub use self::write::WriteOptions;
 use crate::config::Config;
+use crate::follower::{self, Follower};
 use crate::gate::Gate;
 use crate::host::Link;
 use crate::listen::{Arrival, Lobby};
@@ -86,7 +91,10 @@ struct Shared {
     rehearsals: RwLock<Rehearsals>,
     live: Live,
     engine: Link,
-    transport: Transport,
+    /// A member has the first, and a follower the second.
+    transport: Option<Transport>,
+    follower: Option<Arc<Follower>>,
+    followers: upstream::Followers,
     threads: Arc<ClientThreads>,
     lobby: Lobby,
     normaliser: normalise::Latest,
@@ -110,14 +118,24 @@ struct Shared {
     estranged: parking_lot::Mutex<Option<(String, Instant)>>,
 }
 
+/// What a node is to its fleet.
+pub(crate) enum Part {
+    Member(Transport),
+    Follower(Arc<Follower>),
+}
+
 impl Node {
     pub(crate) fn new(
         config: Config,
         disk: Disk,
         engine: Link,
-        transport: Transport,
+        part: Part,
         threads: Arc<ClientThreads>,
     ) -> Self {
+        let (upstream, transport, follower) = match part {
+            Part::Member(transport) => (Upstream::of_member(&disk), Some(transport), None),
+            Part::Follower(it) => (Upstream::of_follower(&it.following), None, Some(it)),
+        };
         Self(Arc::new(Shared {
             access: watch::Sender::new(Arc::new(config.access.clone())),
             ticket: config.ticket.clone().into(),
@@ -131,6 +149,8 @@ impl Node {
             disk,
             engine,
             transport,
+            follower,
+            followers: upstream::Followers::new(upstream),
             threads,
             lobby: Lobby::default(),
             normaliser: normalise::Latest::default(),
@@ -153,6 +173,11 @@ impl Node {
 
     pub fn config(&self) -> &Config {
         &self.0.config
+    }
+
+    /// For work that a follower refuses.
+    fn transport(&self) -> &Transport {
+        self.0.transport.as_ref().expect("only a member talks to peers")
     }
 
     /// Takes the next connection. It is safe to drop this future.
@@ -195,6 +220,7 @@ impl Node {
         let admits_reads = self.0.gate.borrow().admits_reads();
         if !admits_reads || self.0.readers.read().is_withdrawn() {
             self.0.live.end_all(&self.not_ready().error);
+            self.0.followers.upstream.end_streams();
         }
     }
 
@@ -230,17 +256,22 @@ impl Node {
         *self.0.readers.write() = readers;
     }
 
-    fn admit(&self, admits: impl FnOnce(&Gate) -> bool) -> Result<(), ApiError> {
+    fn admit(&self, admits: fn(&Gate) -> bool) -> Result<(), ApiError> {
         let admitted = admits(&self.0.gate.borrow());
-        if admitted { Ok(()) } else { Err(self.not_ready()) }
+        let needs_member = || self.is_follower() && !admits(&Gate::of_ready_follower());
+        match admitted {
+            true => Ok(()),
+            false if needs_member() => Err(follower::refusal()),
+            false => Err(self.not_ready()),
+        }
     }
 
     /// The readers, if the node may answer.
     pub fn readers(&self) -> Result<Readers, ApiError> {
         // In this order, since the gate closes before readers of a new file come.
         let readers = self.0.readers.read().clone();
-        self.admit(|gate| gate.admits_reads() && !readers.is_withdrawn())?;
-        Ok(readers)
+        self.admit(Gate::admits_reads)?;
+        if readers.is_withdrawn() { Err(self.not_ready()) } else { Ok(readers) }
     }
 
     /// Like [`unblock`], on a thread of that urgency.

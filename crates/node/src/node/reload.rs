@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tokio::signal::unix::Signal;
 use tokio::sync::watch;
 
 use super::{Node, unblock};
 use crate::certificate::Dates;
 use crate::host::Input;
-use crate::{Access, record, secret};
+use crate::{Access, Config, Follow, record, secret};
 
 /// How often the certificate is looked at, for the log.
 const CERTIFICATE_CHECK: Duration = Duration::from_secs(10);
@@ -67,7 +67,14 @@ impl Node {
     fn reload(&self) -> Result<()> {
         let mut config = self.0.config.given.clone().resolve()?;
         config.dir.clone_from(&self.0.config.dir);
-        let (secrets, old) = (secret::load(&config)?, self.access());
+        let secrets = self.0.transport.as_ref().map(|_| secret::load(&config)).transpose()?;
+        let upstreams = |config: &Config| config.follow.as_ref().map(|it| it.upstreams.clone());
+        ensure!(
+            upstreams(&config) == upstreams(&self.0.config),
+            "changing `follow` needs a restart"
+        );
+        let (clients, old) =
+            (config.follow.as_ref().map(Follow::clients).transpose()?, self.access());
         config.access.check_follows(&old)?;
         // One that is in use already must not stand in the way of a token's removal.
         if config.access.chain() != old.chain()
@@ -75,7 +82,8 @@ impl Node {
         {
             bail!(fault);
         }
-        self.0.transport.set_secrets(secrets);
+        secrets.into_iter().for_each(|secrets| self.transport().set_secrets(secrets));
+        self.0.follower.iter().zip(clients).for_each(|(it, clients)| *it.clients.lock() = clients);
         *self.0.ticket.lock() = config.ticket;
         self.0.engine.send(Input::Call(Box::new(|running| running.is_judge_outdated = true)));
         self.0.access.send_modify(|access| {

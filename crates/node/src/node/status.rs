@@ -8,6 +8,7 @@ use meshrow_api::{ApiError, Counters, Member, Members, Peer, Region, Relay, Stat
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::overlay;
 use meshrow_core::transfer::Progress;
+use meshrow_net::Transport;
 
 use super::Node;
 use super::member_warnings::{self, Limits};
@@ -29,9 +30,12 @@ pub(super) struct LastView(parking_lot::Mutex<Option<(Status, prometheus::Histog
 impl Node {
     /// Works in every state. What only the engine knows is empty while there is none.
     pub async fn status(&self, caller: &Caller) -> Status {
-        let fleet = self.engine_view().await;
+        let fleet = match self.follower_view() {
+            Some(view) => view,
+            None => self.engine_view().await,
+        };
         let (config, health, disk) = (&self.0.config, self.verdict().await, self.0.disk.stats());
-        let links = self.0.transport.counters();
+        let links = self.0.transport.as_ref().map(Transport::counters).unwrap_or_default();
         // These warnings may name tables and keys.
         let of_rows = |warning| if caller.reads_all() { warning } else { WITHHELD.to_owned() };
         Status {
@@ -47,10 +51,11 @@ impl Node {
             lost_inserts: disk.lost_inserts,
             stranded: disk.stranded,
             subscriptions: self.0.live.count() as u64,
+            followers: self.0.followers.upstream.streams() as u64,
             snapshot: disk.catch_up.map(snapshot_status),
             diverged: !disk.refused.is_empty(),
             warnings: (self.estranged_warning().into_iter())
-                .chain(self.0.transport.narrow_paths())
+                .chain(self.0.transport.iter().flat_map(Transport::narrow_paths))
                 .chain(self.stalled_vote())
                 .chain(self.0.reload_warning.lock().clone())
                 .chain(self.certificate_warning())

@@ -100,7 +100,7 @@ impl Node {
         }
         // What this node had before a rebuild is in its list, and no seal comes until that is retired.
         let me = self.0.engine.inspect(|it| it.member).await.ok_or_else(|| self.not_ready())?;
-        let key = NodeKey(self.0.transport.public_key().0);
+        let key = NodeKey(self.transport().public_key().0);
         let disk = self.0.disk.clone();
         let set_aside = unblock(move || Ok(disk.set_aside_members())).await?;
         let earlier = self.0.disk.with_fleet_state(|it| earlier_selves(it, me, key, &set_aside));

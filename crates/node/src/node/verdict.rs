@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use meshrow_api::{ApiError, Code, Health, State};
 use meshrow_core::fleet_state::FleetState;
+use meshrow_net::Transport;
 
 use super::Node;
 use crate::host::Running;
@@ -29,7 +30,13 @@ impl Node {
         match hindrance {
             Some((state, reason)) => Health { state, reason: Some(reason) },
             // Both sides of a fork go on serving, so it is a reason and not a failure.
-            None => Health { reason: self.estranged_warning().or(gate.reason), ..gate },
+            None => Health {
+                reason: self
+                    .estranged_warning()
+                    .or(gate.reason)
+                    .or_else(|| self.follower_trouble()),
+                ..gate
+            },
         }
     }
 
@@ -44,6 +51,9 @@ impl Node {
         self.await_votes().await;
         let health = judge().await?;
         let Some(max_stale) = max_stale else { return Ok(health) };
+        if let Some(follower) = &self.0.follower {
+            return Self::check_follower_staleness(follower, max_stale).map(|()| health);
+        }
         let staleness = tokio::time::timeout(STALL_TIME, self.0.engine.inspect(Running::staleness));
         let why = match staleness.await.map(Option::flatten) {
             Ok(Some(stale)) if stale > max_stale => format!("it is {stale:.1?} stale"),
@@ -84,12 +94,19 @@ impl Node {
     fn gate_state(&self) -> Health {
         let mut health = self.0.gate.borrow().health();
         if let Some(reason) = &mut health.reason {
-            if let Some(refusal) = self.0.transport.refusal().or_else(|| self.estranged_warning()) {
+            if let Some(refusal) = self
+                .0
+                .transport
+                .as_ref()
+                .and_then(Transport::refusal)
+                .or_else(|| self.estranged_warning())
+            {
                 *reason = format!("{reason} ({refusal})");
             }
             let disk = self.0.disk.stats();
             let details = disk.catch_up.iter().map(ToString::to_string).chain(disk.snapshot_error);
-            for detail in details.chain(self.0.transport.narrow_paths()) {
+            let paths = self.0.transport.iter().flat_map(Transport::narrow_paths);
+            for detail in details.chain(paths).chain(self.follower_trouble()) {
                 *reason = format!("{reason}; {detail}");
             }
         }

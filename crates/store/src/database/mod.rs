@@ -10,6 +10,7 @@ mod reindex;
 mod room;
 mod rows;
 mod schema_history;
+mod settled;
 mod tombstones;
 pub(crate) mod unbuilt;
 mod zeros;
@@ -90,6 +91,8 @@ pub struct Local {
 /// client must not cost the others their place in the batch, so these steps are then done again.
 enum Step {
     Rows(HlcTimestamp, Bytes),
+    /// A follower's.
+    Settled(Bytes),
     Schema(Change),
     /// With whether it changed rows.
     Tidy(Guarding, bool),
@@ -102,7 +105,7 @@ fn summarise(batch: &[Step]) -> Commit {
     let mut commit = Commit::default();
     for step in batch {
         match step {
-            Step::Rows(_, effects) => commit.effects.push(effects.clone()),
+            Step::Rows(_, effects) | Step::Settled(effects) => commit.effects.push(effects.clone()),
             Step::Schema(_) => commit.schema = true,
             Step::Sql(..) | Step::Tidy(_, false) => {}
             Step::Tidy(_, true) | Step::Unrepeatable => return Commit::of_anything(),
@@ -647,6 +650,7 @@ impl Database {
     fn do_again(&mut self, step: &Step) -> Result<()> {
         match step {
             Step::Rows(stamp, rows) => self.replica.apply(&self.conn, *stamp, rows).map(drop),
+            Step::Settled(_) => unreachable!("a follower takes nothing back"),
             Step::Schema(change) => self.change_schema(change),
             Step::Tidy(format, _) => self.tidy(*format).map(drop),
             Step::Sql(sql, values) => self.own(sql, values).map(drop),

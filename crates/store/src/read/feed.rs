@@ -62,6 +62,8 @@ struct Queue {
     bytes: usize,
     /// While the follower waits for commits, the tables whose changes wake it.
     awaited: Option<Vec<TableId>>,
+    /// Any commit wakes it.
+    is_eager: bool,
     wake: Arc<Condvar>,
 }
 
@@ -96,8 +98,10 @@ impl Feed {
             } else {
                 queue.commits.push(commit.clone());
             }
-            let is_urgent =
-                commit.schema || commit.anything || bytes.max(queue.bytes) > UNREAD_BYTES;
+            let is_urgent = queue.is_eager
+                || commit.schema
+                || commit.anything
+                || bytes.max(queue.bytes) > UNREAD_BYTES;
             let is_news = |awaited: &mut Vec<_>| {
                 is_urgent || awaited.iter().any(|table| tables.contains(table))
             };
@@ -145,6 +149,12 @@ impl Follower {
         };
         self.wake.wait_while_for(&mut state, quiet, longest);
         (self.take(&mut state), self.calls.replace(state.calls) != Some(state.calls))
+    }
+
+    /// Like [`wait`](Self::wait), for any commit at all.
+    pub fn wait_for_any(&mut self, longest: Duration) -> Vec<Arc<Commit>> {
+        self.queue(&mut self.feed.0.0.lock()).is_eager = true;
+        self.wait(Vec::new(), longest).0
     }
 
     /// Another at the same place. It may hear of a commit twice, and out of order.

@@ -39,7 +39,7 @@ const BOOT_AT: usize = RECENT_AT + 4096;
 const UNUSED_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// The kernel draws it anew at each boot.
-static BOOT_ID: LazyLock<Vec<u8>> =
+pub(crate) static BOOT_ID: LazyLock<Vec<u8>> =
     LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
 
 /// Begins the names of this user's marks and links.
@@ -48,7 +48,7 @@ fn prefix() -> String {
 }
 
 /// Where this user's processes keep a member's mark. Removing it has the effect of a boot.
-fn mark_path(member: MemberId) -> PathBuf {
+pub(crate) fn mark_path(member: MemberId) -> PathBuf {
     format!("{SHARED_MEMORY}/{}{member}", prefix()).into()
 }
 
@@ -232,7 +232,7 @@ fn read_all(files: &[PathBuf]) -> Option<Mark> {
 }
 
 /// Removes this user's old marks that no process holds, and the links that lead to no mark.
-fn remove_unused() {
+pub(crate) fn remove_unused() {
     let (entries, prefix) = (fs::read_dir(SHARED_MEMORY).into_iter().flatten().flatten(), prefix());
     let own = entries.filter(|it| it.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()));
     let (links, files): (Vec<_>, Vec<_>) =
@@ -252,7 +252,7 @@ fn remove_unused() {
 }
 
 /// It counts on while the machine sleeps, and nobody can set it.
-fn uptime() -> Micros {
+pub(crate) fn uptime() -> Micros {
     Duration::try_from(clock_gettime(ClockId::Boottime)).map_or(0, |it| it.as_micros() as Micros)
 }
 
@@ -266,7 +266,7 @@ pub fn note_founding(dir: &Directory, member: MemberId, fleet_state: &FleetState
 }
 
 /// Every user can make files there, so one that is not this user's own is refused.
-fn open(path: &Path, create: bool) -> io::Result<File> {
+pub(crate) fn open(path: &Path, create: bool) -> io::Result<File> {
     let mut options = OpenOptions::new();
     options.read(true).write(true).create(create).mode(0o600).custom_flags(libc::O_NOFOLLOW);
     let file = options.open(path)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
 use arc_swap::ArcSwapOption;
-use meshrow_core::fleet_state::FleetState;
+use meshrow_core::fleet_state::{Advance, FleetState};
 use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
 use meshrow_model::{ApiError, Code};
@@ -66,6 +66,13 @@ impl Shown {
         *latest = Latest { fleet_state: fleet_state.clone(), ..Latest::default() };
         self.token.store(None);
         self.mark.lock().advance(fleet_state);
+    }
+
+    /// Does the same as [`add`](Self::add) for a follower, whose fleet state is an outline.
+    pub fn advance(&self, advances: &[Advance]) {
+        let latest = &mut *self.latest.lock();
+        advances.iter().for_each(|advance| latest.fleet_state.advance(advance));
+        self.token.store(self.is_wanted.swap(false, Relaxed).then(|| latest.print()).flatten());
     }
 
     /// There are no tokens until the next [`set`](Self::set).

@@ -1,0 +1,305 @@
+//! What a follower does next: which upstream it asks for what, and when it shows what has come.
+//!
+//! Its host has two parts. The *link* calls [`Follower::step`], makes that attempt, and reports what
+//! it receives and how it ends. The *writer* takes what is [due](Follower::take_due), shows it, and says so.
+
+use std::collections::VecDeque;
+
+use super::wire::{Beat, Hello, Place};
+use crate::fleet_state::{FleetState, Standing};
+use crate::ids::{MILLI, Micros, SECOND};
+
+/// The rest after every upstream has failed, at first and at most.
+const RETRY: (Micros, Micros) = (100 * MILLI, SECOND);
+/// While its upstream is this stale, it looks this often for a fresher one.
+const STALE: Micros = 10 * SECOND;
+/// A beat that makes it less stale by less than this is dropped, so that a cut-off upstream lets the
+/// queue run empty.
+const LEAST_GAIN: Micros = 100 * MILLI;
+/// Two steady clocks may differ by one part in this many.
+const DRIFT: Micros = 1000;
+
+/// One comparison or stream. What it reports after a pause or a storage error is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Attempt {
+    number: u64,
+    pub upstream: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Until that time, or until the follower changes.
+    Wait(Option<Micros>),
+    /// Nothing is shown meanwhile, so the copy stays as it is.
+    Compare(Attempt, Terms),
+    Stream(Attempt, Place),
+}
+
+/// Which moment a comparison may use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Terms {
+    may_rewind: bool,
+    wants_present: bool,
+    max_stale: Option<Micros>,
+}
+
+impl Terms {
+    pub fn hello(self, own: &FleetState, scope: super::Scope) -> Hello {
+        let Self { may_rewind, wants_present, max_stale } = self;
+        Hello { shown: own.reach().filter(|_| !may_rewind), scope, wants_present, max_stale }
+    }
+
+    /// Whether it takes the follower backwards, or else why the follower must not use it.
+    pub fn judge(self, own: &FleetState, offered: &FleetState) -> Result<bool, Standing> {
+        match own.reach().map_or(Standing::Covers, |shown| offered.standing(&shown)) {
+            Standing::Covers => Ok(false),
+            Standing::HasGivenUp => Ok(true),
+            _ if self.may_rewind => Ok(true),
+            refusal => Err(refusal),
+        }
+    }
+}
+
+/// How an attempt ended, unless it was a comparison that succeeded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The upstream closed a stream that it had begun.
+    Closed,
+    /// It no longer has that place or moment.
+    Gone,
+    /// It refused, could not be reached, fell silent or is stale.
+    Failed,
+}
+
+/// What the writer is to show now, in order.
+pub struct Due<T> {
+    pub items: Vec<T>,
+    /// For [`Follower::on_shown`].
+    pub fresh_at: Option<Micros>,
+}
+
+enum Queued<T> {
+    Item(T),
+    Fresh(Micros),
+}
+
+/// `T` is something to show: the result of a comparison, or batches.
+pub struct Follower<T> {
+    upstreams: usize,
+    delay: Micros,
+    attempt: Attempt,
+    retry_at: Micros,
+    /// The attempts that have ended since a stream last worked.
+    failures: u32,
+    /// Where the queue ends, or the copy if that is empty, and at which upstream.
+    place: Option<(usize, Place)>,
+    queue: VecDeque<(Micros, Queued<T>)>,
+    is_showing: bool,
+    awaits_writer: bool,
+    is_paused: bool,
+    terms: Terms,
+    /// The last beat's time by the upstream's clock, and a time by this one that was no later.
+    clocks: (Option<Micros>, Micros),
+    /// Since when the stream's upstream has been stale.
+    stale_since: Option<Micros>,
+    /// The copy has all that the fleet had acknowledged by the first time. So will it by the second, once the queue is shown.
+    fresh_at: (Option<Micros>, Option<Micros>),
+    /// It may not answer until it is as fresh as this.
+    must_reach: Option<Micros>,
+    rng: fastrand::Rng,
+}
+
+impl<T> Follower<T> {
+    /// It does nothing until it has been [opened](Self::on_opened).
+    pub fn new(upstreams: usize, delay: Micros, is_paused: bool, seed: u64) -> Self {
+        assert!(upstreams > 0, "a follower has an upstream");
+        Self {
+            upstreams,
+            delay,
+            attempt: Attempt { number: 0, upstream: 0 },
+            retry_at: Micros::MAX,
+            failures: 0,
+            place: None,
+            queue: VecDeque::new(),
+            is_showing: false,
+            awaits_writer: false,
+            is_paused,
+            terms: Terms { wants_present: true, ..Terms::default() },
+            clocks: (None, 0),
+            stale_since: None,
+            fresh_at: (None, None),
+            must_reach: Some(Micros::MAX),
+            rng: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    /// The copy is open. Unless it `is_latest`, it may lack what this node has shown, and must catch up before it answers.
+    pub fn on_opened(&mut self, now: Micros, is_latest: bool) {
+        self.on_closed();
+        self.retry_at = now;
+        self.must_reach = (!is_latest).then_some(now);
+        if !is_latest {
+            self.fresh_at = (None, None);
+        }
+    }
+
+    /// Storage has failed.
+    pub fn on_closed(&mut self) {
+        self.start_over();
+        (self.retry_at, self.is_showing) = (Micros::MAX, false);
+    }
+
+    fn start_over(&mut self) {
+        self.attempt.number += 1;
+        self.queue.clear();
+        (self.place, self.failures, self.fresh_at.1) = (None, 0, self.fresh_at.0);
+    }
+
+    /// Drops all that waits. The host must let the writer finish what it has taken.
+    pub fn pause(&mut self) {
+        self.start_over();
+        self.is_paused = true;
+    }
+
+    /// It compares with the present, so a change that was undone meanwhile is never shown.
+    pub fn resume(&mut self) {
+        self.terms.wants_present |= std::mem::take(&mut self.is_paused);
+    }
+
+    /// Lets the next comparison take it backwards.
+    pub fn rewind(&mut self) {
+        self.start_over();
+        self.terms = Terms { may_rewind: true, wants_present: true, max_stale: None };
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    pub fn is_current(&self, attempt: Attempt) -> bool {
+        attempt.number == self.attempt.number
+    }
+
+    pub fn may_answer(&self) -> bool {
+        self.must_reach.is_none()
+    }
+
+    pub fn fresh_at(&self) -> Option<Micros> {
+        self.fresh_at.0
+    }
+
+    pub fn step(&mut self, now: Micros) -> Step {
+        if self.is_paused || now < self.retry_at {
+            return Step::Wait(
+                Some(self.retry_at).filter(|at| !self.is_paused && *at < Micros::MAX),
+            );
+        }
+        let is_idle = self.queue.is_empty() && !self.is_showing;
+        self.attempt.number += 1;
+        match self.place {
+            Some((upstream, place))
+                if upstream == self.attempt.upstream || !is_idle && self.delay > 0 =>
+            {
+                (self.attempt.upstream, self.clocks) = (upstream, (None, now));
+                (self.stale_since, self.terms.max_stale) = (None, None);
+                Step::Stream(self.attempt, place)
+            }
+            _ if is_idle => Step::Compare(self.attempt, self.terms),
+            _ => {
+                self.awaits_writer = true;
+                Step::Wait(None)
+            }
+        }
+    }
+
+    /// `item` takes the copy to the moment at `place`, which was offered at that time.
+    pub fn on_compared(&mut self, attempt: Attempt, offered_at: Micros, place: Place, item: T) {
+        if self.is_current(attempt) {
+            self.queue.push_back((offered_at + self.delay, Queued::Item(item)));
+            (self.place, self.terms) = (Some((attempt.upstream, place)), Terms::default());
+        }
+    }
+
+    /// `item` has the stream's next batches, which end at `to`.
+    pub fn on_batches(&mut self, attempt: Attempt, now: Micros, to: u64, item: T) {
+        if self.is_current(attempt) {
+            self.queue.push_back((now + self.delay, Queued::Item(item)));
+            self.place.iter_mut().for_each(|(_, place)| place.at = to);
+        }
+    }
+
+    /// Says `false` if the stream is to end as [`Ending::Failed`], so that another upstream is tried.
+    pub fn on_beat(&mut self, attempt: Attempt, now: Micros, beat: Beat) -> bool {
+        if !self.is_current(attempt) {
+            return false;
+        }
+        // A beat may have waited on its way. It left after the stream was asked for, and as long after the last
+        // beat as the upstream's clock says.
+        let (last, own) = self.clocks;
+        let gap = last.map_or(0, |last| beat.sent_at.saturating_sub(last));
+        let sent_at = now.min(own.saturating_add(gap).saturating_add(gap / DRIFT));
+        self.clocks = (Some(beat.sent_at), sent_at);
+        if let Some(at) = beat.stale.and_then(|stale| sent_at.checked_sub(stale))
+            && self.fresh_at.1.is_none_or(|known| at >= known + LEAST_GAIN)
+        {
+            self.queue.push_back((now + self.delay, Queued::Fresh(at)));
+            self.fresh_at.1 = Some(at);
+        }
+        if last.is_some() {
+            self.failures = 0;
+        }
+        let stale = beat.stale.map_or(Micros::MAX, |stale| stale.saturating_add(now - sent_at));
+        self.stale_since = self.stale_since.or(Some(now)).filter(|_| stale >= STALE / 2);
+        let looks = self.upstreams > 1 && self.stale_since.is_some_and(|at| now >= at + STALE / 2);
+        if looks && (self.delay > 0 && !self.queue.is_empty()) {
+            return true;
+        }
+        self.terms.max_stale =
+            looks.then_some(if beat.stale.is_some() { stale / 2 } else { STALE });
+        !looks
+    }
+
+    pub fn on_ended(&mut self, attempt: Attempt, now: Micros, ending: Ending) {
+        if !self.is_current(attempt) {
+            return;
+        }
+        self.place.take_if(|it| ending == Ending::Gone && it.0 == attempt.upstream);
+        self.failures += 1;
+        // An upstream that has changed its schema closes the stream, and then says that the place is gone.
+        if ending == Ending::Failed || self.failures > 2 {
+            self.attempt.upstream = (attempt.upstream + 1) % self.upstreams;
+        }
+        let rounds = self.failures.saturating_sub(2) / self.upstreams as u32;
+        let rest = if rounds == 0 { 0 } else { RETRY.1.min(RETRY.0 << (rounds - 1).min(8)) };
+        self.retry_at = now + self.rng.u64(rest / 2..=rest) / self.upstreams as Micros;
+    }
+
+    pub fn next_due(&self) -> Option<Micros> {
+        self.queue.front().map(|it| it.0)
+    }
+
+    /// Takes items for as long as `fits` accepts them, which it must do for the first.
+    pub fn take_due(&mut self, now: Micros, mut fits: impl FnMut(&T) -> bool) -> Option<Due<T>> {
+        self.next_due().filter(|due| *due <= now)?;
+        let mut due = Due { items: Vec::new(), fresh_at: None };
+        let mut is_next = |(at, queued): &(Micros, Queued<T>)| {
+            *at <= now && !matches!(queued, Queued::Item(item) if !fits(item))
+        };
+        while self.queue.front().is_some_and(&mut is_next) {
+            match self.queue.pop_front().expect("it has a front").1 {
+                Queued::Item(item) => due.items.push(item),
+                Queued::Fresh(at) => due.fresh_at = Some(at),
+            }
+        }
+        self.is_showing = true;
+        Some(due)
+    }
+
+    /// Says whether the link, which may have been waiting for this, is to [step](Self::step) again.
+    pub fn on_shown(&mut self, fresh_at: Option<Micros>) -> bool {
+        self.is_showing = false;
+        self.fresh_at.0 = fresh_at.or(self.fresh_at.0);
+        self.must_reach.take_if(|at| Some(*at) <= fresh_at);
+        self.queue.is_empty() && std::mem::take(&mut self.awaits_writer)
+    }
+}

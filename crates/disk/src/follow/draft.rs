@@ -1,0 +1,125 @@
+//! A private copy of a follower's file, in which it makes the changes that a comparison finds.
+
+use std::path::PathBuf;
+use std::thread;
+
+use bytes::Bytes;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::follow::{
+    self, Answer, Ask, Batch, MAX_BATCH_BYTES, Row, Scope, Shape, Table, Tree,
+};
+use meshrow_core::rows::{TableId, Value};
+use meshrow_schema::{Catalog, kept_indexes};
+use meshrow_store::budget::STACK_BYTES;
+use meshrow_store::{Database, Error, KeyedTable, Result};
+
+use super::backlog::{Content, Item};
+use super::mark::Count;
+
+pub struct Draft {
+    pub(super) db: Database,
+    /// The copy that it began as.
+    pub(super) base: (Count, FleetState, Scope),
+    pub(super) scope: Scope,
+    /// All that has changed since, while that could be one batch.
+    changes: Option<Changes>,
+    /// Present if it began empty: the database under it, and the folder of that.
+    pub(super) blank: Option<(Database, tempfile::TempDir)>,
+}
+
+#[derive(Default)]
+struct Changes {
+    sections: Vec<(TableId, Bytes)>,
+    bytes: usize,
+}
+
+impl Draft {
+    pub(super) fn new(db: Database, base: (Count, FleetState, Scope), scope: Scope) -> Self {
+        Self { db, base, scope, changes: Some(Changes::default()), blank: None }
+    }
+
+    /// A draft with no byte of the follower's file.
+    pub(super) fn blank(
+        scratch: PathBuf,
+        base: (Count, FleetState, Scope),
+        scope: Scope,
+    ) -> Result<Self, crate::Error> {
+        let folder = crate::directory::folder_in(&scratch)?;
+        let mut empty = Database::open(&folder.path().join("blank.db"))?;
+        let db = Database::fork(empty.still(&scratch)?.finish()?, &scratch)?;
+        Ok(Self { db, base, scope, changes: None, blank: Some((empty, folder)) })
+    }
+
+    /// Gives it the schema and the rows of the moment that `ask` answers for. This blocks. After an
+    /// [`Error::Client`] the draft may be used again, and has kept what it has fetched.
+    pub fn compare(
+        &mut self,
+        catalog: &Catalog,
+        ask: &(dyn Fn(TableId, Ask) -> Result<Answer> + Sync),
+    ) -> Result<()> {
+        if **self.db.catalog() != *catalog {
+            // New indexes are quicker to build once the rows are there.
+            let indexes = kept_indexes(self.db.catalog(), catalog);
+            self.changes = None;
+            self.db.conform(&Catalog { indexes, views: Vec::new(), ..catalog.clone() })?;
+        }
+        for table in &catalog.tables {
+            let changes = &mut self.changes;
+            let mut draft = TableDraft { rows: KeyedTable::new(&mut self.db, table), changes };
+            // Both sides read their tables at the same time.
+            let (tree, top) = thread::scope(|scope| {
+                let builder = thread::Builder::new().name("compare".into()).stack_size(STACK_BYTES);
+                let top = builder.spawn_scoped(scope, || ask(table.id, Ask::Top))?;
+                let tree = Tree::of(&mut draft)?;
+                Ok::<_, Error>((tree, top.join().expect("asking does not panic")?))
+            })?;
+            follow::compare(&mut draft, &tree, top, |question| ask(table.id, question))?;
+        }
+        self.db.conform(catalog)
+    }
+
+    /// A small change is shown as a batch, so that live queries and further followers simply go on.
+    pub fn finish(mut self, outline: FleetState, goes_back: bool) -> Item {
+        Item(match self.changes.take().filter(|_| !goes_back && self.scope == self.base.2) {
+            Some(Changes { sections, .. }) => {
+                let advance = outline.advance_since(&self.base.1);
+                Content::Batches(vec![Batch::new(0, &sections, &advance)], None)
+            }
+            None => Content::Draft(Box::new((self, outline, goes_back))),
+        })
+    }
+}
+
+struct TableDraft<'a> {
+    rows: KeyedTable<&'a mut Database>,
+    changes: &'a mut Option<Changes>,
+}
+
+impl Table for TableDraft<'_> {
+    type Error = Error;
+
+    fn shape(&self) -> &Shape {
+        self.rows.shape()
+    }
+
+    fn get(&mut self, key: &[Value], visit: &mut dyn FnMut(&dyn Row)) -> Result<()> {
+        self.rows.get(key, visit)
+    }
+
+    fn scan(&mut self, from: &[Value], visit: &mut dyn FnMut(&dyn Row) -> bool) -> Result<()> {
+        self.rows.scan(from, visit)
+    }
+}
+
+impl follow::Draft for TableDraft<'_> {
+    fn write(&mut self, effects: Vec<u8>) -> Result<()> {
+        let effects = Bytes::from(effects);
+        self.rows.commit(&effects)?;
+        self.changes.take_if(|changes| {
+            changes.bytes += effects.len();
+            changes.sections.push((self.rows.shape().table, effects));
+            changes.bytes > MAX_BATCH_BYTES
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,32 @@
+//! A follower's copy, and what a node sends to its followers. [`meshrow_core::follow`] has the protocol.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `upstream`, `moment` | What followers ask a node for |
+//! | `tail` | The thread that turns a member's commits into batches |
+//! | `following` | A follower's handle, and its writer's thread |
+//! | `replica`, `mark` | Its files |
+//! | `draft`, `backlog` | What it has yet to show |
+
+mod backlog;
+mod draft;
+mod following;
+mod mark;
+mod moment;
+mod replica;
+mod tail;
+mod upstream;
+
+use meshrow_core::ids::Micros;
+
+pub use self::backlog::{Backlog, Item};
+pub use self::draft::Draft;
+pub use self::following::{Condition, Following, Settings};
+pub use self::moment::Moment;
+pub use self::upstream::{Stream, Upstream};
+
+/// The steady clock of followers and their upstreams. It counts the machine's sleep, and begins high
+/// enough that any staleness can be taken from it.
+pub fn now() -> Micros {
+    (1 << 48) + crate::client::shown::mark::uptime()
+}

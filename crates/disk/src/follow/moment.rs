@@ -1,0 +1,62 @@
+//! An upstream's tables, frozen for followers to compare theirs with.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::follow::{self, Answer, Ask, Place, Scope, Tree};
+use meshrow_schema::{Catalog, Table};
+use meshrow_store::{KeyedTable, PageSnapshot, Schema};
+use parking_lot::Mutex;
+use rusqlite::Connection;
+
+use crate::Error;
+
+/// It holds no read open, and costs the disk only the pages that change while it lives.
+pub struct Moment {
+    pub place: Place,
+    pub outline: FleetState,
+    pub scope: Scope,
+    pub schema: Arc<Schema>,
+    pages: Arc<PageSnapshot>,
+    scratch: PathBuf,
+    idle: Mutex<Vec<Connection>>,
+    /// Keeps a member making batches.
+    _interest: Arc<()>,
+}
+
+impl Moment {
+    pub(super) fn new(
+        (pages, scratch): (Arc<PageSnapshot>, PathBuf),
+        (place, outline, scope): (Place, FleetState, Scope),
+        interest: Arc<()>,
+    ) -> Result<Self, Error> {
+        let conn = meshrow_store::fork(pages.clone(), &scratch)?;
+        let schema = Schema::new(Catalog::load(&conn).map_err(meshrow_store::Error::from)?);
+        let idle = Mutex::new(vec![conn]);
+        Ok(Self { place, outline, scope, schema, pages, scratch, idle, _interest: interest })
+    }
+
+    /// This blocks while it reads the whole table.
+    pub fn tree(&self, table: &Table) -> meshrow_store::Result<Tree> {
+        self.read(table, |table| Tree::of(table))
+    }
+
+    /// This blocks.
+    pub fn answer(&self, table: &Table, tree: &Tree, ask: &Ask) -> meshrow_store::Result<Answer> {
+        self.read(table, |table| follow::answer(table, tree, ask))
+    }
+
+    fn read<T>(
+        &self,
+        table: &Table,
+        read: impl FnOnce(&mut KeyedTable<&Connection>) -> meshrow_store::Result<T>,
+    ) -> meshrow_store::Result<T> {
+        let idle = self.idle.lock().pop();
+        let conn =
+            idle.map_or_else(|| meshrow_store::fork(self.pages.clone(), &self.scratch), Ok)?;
+        let outcome = read(&mut KeyedTable::new(&conn, table));
+        self.idle.lock().push(conn);
+        outcome
+    }
+}

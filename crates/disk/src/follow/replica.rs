@@ -1,0 +1,193 @@
+//! A follower's SQLite file and log.
+//!
+//! Each log record is the body of a [`Batch`], and is synced before its rows are shown. Now and then
+//! the file saves an outline with its place in the log, as `following` in `_meshrow_meta`. Batches may
+//! be applied again, so recovery replays all that follows that place, whichever commit the file has.
+
+use std::time::{Duration, Instant};
+
+use meshrow_core::fleet_state::{Advance, FleetState};
+use meshrow_core::follow::{self, Batch, Scope};
+use meshrow_core::ids::{OriginId, TxnId};
+use meshrow_log::{Log, Position};
+use meshrow_store::Database;
+use serde::{Deserialize, Serialize};
+
+use super::mark::Count;
+use crate::{Directory, Error, random_id};
+
+const SAVED: &str = "following";
+/// The outline is saved after this much log or time.
+const SAVE_AFTER: (u64, Duration) = (8 << 20, Duration::from_secs(10));
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    count: Count,
+    position: Position,
+    /// From an empty one.
+    outline: Advance,
+    scope: Scope,
+}
+
+pub(super) struct Replica {
+    pub db: Database,
+    log: Log,
+    pub outline: FleetState,
+    pub scope: Scope,
+    /// How many batches and comparisons it has had, and how many of them it has synced.
+    pub changes: u64,
+    synced: u64,
+    saved: (Position, Instant),
+}
+
+fn damaged(why: impl std::fmt::Display) -> Error {
+    Error::Damaged(format!("the log does not continue data.db: {why}"))
+}
+
+impl Replica {
+    /// It leaves the file hidden from other programs, or not, as it was.
+    pub fn open(dir: &Directory, options: &meshrow_log::Options) -> Result<Self, Error> {
+        dir.sync_files()?;
+        let mut db = Database::open(&dir.db_path())?;
+        db.fill_emptied_indexes()?;
+        let Some(saved) = db.meta(SAVED)? else {
+            if db.catalog().version > 0 {
+                return Err(damaged("its tables are not a follower's"));
+            }
+            let log = Log::create(&dir.log_path(), random_id()?, options.clone())?;
+            let (outline, scope) = Default::default();
+            let saved = (log.end(), Instant::now());
+            return Ok(Self { db, log, outline, scope, changes: 0, synced: 0, saved });
+        };
+        let Saved { count: (id, mut changes), position, outline, scope } =
+            follow::decode(&saved).map_err(damaged)?;
+        let log = Log::open(&dir.log_path(), options.clone())?.filter(|it| it.0.id() == id);
+        let (log, _) = log.ok_or_else(|| damaged("it is missing"))?;
+        let mut outline = FleetState::from(&outline);
+        db.begin()?;
+        for record in log.reader().replay(position)? {
+            let batch = Batch::from_body(0, record?.1.payload).map_err(damaged)?;
+            batch.effects().try_for_each(|effects| db.write_settled(&effects).map(drop))?;
+            outline.advance(&batch.advance().map_err(damaged)?);
+            changes += 1;
+        }
+        db.commit()?;
+        let saved = (position, Instant::now());
+        Ok(Self { db, log, outline, scope, changes, synced: changes, saved })
+    }
+
+    pub fn count(&self) -> Count {
+        (self.log.id(), self.synced)
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.log.end() - self.log.reader().start()
+    }
+
+    /// Makes the batches durable, and gives the number of their row changes. If there are any,
+    /// the caller must then commit.
+    pub fn prepare(
+        &mut self,
+        batches: &[Batch],
+        advances: &[Advance],
+    ) -> Result<Option<u64>, Error> {
+        for batch in batches {
+            self.changes += 1;
+            self.log.append(
+                TxnId { origin: OriginId(1), version: self.changes },
+                &[batch.body()],
+                &[],
+            )?;
+        }
+        advances.iter().for_each(|advance| self.outline.advance(advance));
+        // Losing a batch with no rows takes no row back.
+        if batches.iter().all(|batch| batch.effects().len() == 0) {
+            return Ok(None);
+        }
+        let (db, mut rows) = (&mut self.db, 0);
+        self.log.sync_with(|| {
+            db.begin()?;
+            for effects in batches.iter().flat_map(Batch::effects) {
+                rows += db.write_settled(&effects)?;
+            }
+            Ok::<_, Error>(db.write_ahead()?)
+        })?;
+        self.synced = self.changes;
+        Ok(Some(rows))
+    }
+
+    /// Makes `draft` the file. Readers see it only once it is durable.
+    pub fn replace(
+        &mut self,
+        draft: &mut Database,
+        outline: FleetState,
+        scope: Scope,
+    ) -> Result<(), Error> {
+        self.log.sync()?;
+        (self.outline, self.scope, self.changes) = (outline, scope, self.changes + 1);
+        put(draft, &self.to_save())?;
+        self.db.replace_with(draft)?;
+        self.note_saved();
+        Ok(())
+    }
+
+    pub fn save_if_due(&mut self) -> Result<(), Error> {
+        let (bytes, time) = (self.log.end() - self.saved.0, self.saved.1.elapsed());
+        if bytes >= SAVE_AFTER.0 || bytes > 0 && time >= SAVE_AFTER.1 {
+            self.save()?;
+        }
+        Ok(())
+    }
+
+    fn save(&mut self) -> Result<(), Error> {
+        self.log.sync()?;
+        let saved = self.to_save();
+        put(&mut self.db, &saved)?;
+        self.note_saved();
+        Ok(())
+    }
+
+    fn to_save(&self) -> Saved {
+        Saved {
+            count: (self.log.id(), self.changes),
+            position: self.log.end(),
+            outline: self.outline.advance_since(&FleetState::default()),
+            scope: self.scope.clone(),
+        }
+    }
+
+    fn note_saved(&mut self) {
+        (self.synced, self.saved) = (self.changes, (self.log.end(), Instant::now()));
+    }
+
+    /// Gives work for another thread, which removes the log that the file no longer needs.
+    pub fn trim_later(&self) -> Result<Option<impl FnOnce() -> Result<(), Error> + use<>>, Error> {
+        if self.log.excess(2 * SAVE_AFTER.0).is_none() {
+            return Ok(None);
+        }
+        let (sync, trim) = (self.db.make_durable_later()?, self.log.trim_later(self.saved.0));
+        Ok(Some(|| Ok(sync().map(|()| trim())??)))
+    }
+
+    /// Leaves no byte of any earlier commit in the log or the WAL.
+    pub fn forget_the_past(&mut self) -> Result<(), Error> {
+        let end = self.log.seal()?;
+        self.save()?;
+        self.db.make_durable()?;
+        self.log.trim(end)?;
+        Ok(self.db.cut_wal().map(drop)?)
+    }
+
+    pub fn close(mut self) -> Result<(), Error> {
+        if self.log.end() != self.saved.0 {
+            self.save()?;
+        }
+        Ok(self.db.close()?)
+    }
+}
+
+fn put(db: &mut Database, saved: &Saved) -> Result<(), Error> {
+    db.begin()?;
+    db.put_meta(SAVED, &follow::encode(saved))?;
+    Ok(db.commit()?)
+}

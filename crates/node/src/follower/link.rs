@@ -1,0 +1,258 @@
+//! Makes a follower's attempts on its upstreams, one after another.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meshrow_api::{ApiError, Code};
+use meshrow_client::Client;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::follow::{
+    self, Answer, Attempt, Batch, Ending, Frame, Frames, Malformed, Offer, Place, Request, Scope,
+    Step, Terms,
+};
+use meshrow_core::ids::{Micros, SECOND};
+use meshrow_disk::follow::{Backlog, Draft, now};
+use meshrow_schema::Catalog;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+
+use super::{Follower, Members};
+use crate::Node;
+use crate::node::{shortfall, unblock};
+
+/// An upstream that says nothing for this long has failed. It beats four times a second.
+const SILENCE: Duration = Duration::from_secs(3);
+/// The same while it freezes a moment, or reads rows for an answer.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The upstream's word on who is alive counts for this long without a stream.
+const MEMBERS_LAST: Micros = 5 * SECOND;
+/// With a delay, batches are gathered for one part in this many of it.
+const GATHERED_PART: u32 = 1000;
+const GATHERED_BYTES: usize = 1 << 20;
+
+pub(crate) struct Link {
+    node: Node,
+    follower: Arc<Follower>,
+    backlog: Backlog,
+    members: Members,
+    heard_at: Micros,
+    /// That of the last comparison.
+    scope: Scope,
+    /// What a comparison that failed had fetched.
+    unfinished: Option<Draft>,
+}
+
+struct Failure(Ending, String);
+
+impl From<meshrow_client::Error> for Failure {
+    fn from(error: meshrow_client::Error) -> Self {
+        let is_gone = error.code() == Some(Code::StartOver);
+        Self(if is_gone { Ending::Gone } else { Ending::Failed }, error.to_string())
+    }
+}
+
+fn failed(why: impl ToString) -> Failure {
+    Failure(Ending::Failed, why.to_string())
+}
+
+impl Link {
+    pub fn new(node: Node, follower: Arc<Follower>) -> Self {
+        let (backlog, members) = (follower.following.backlog(), Members::recall(node.clone()));
+        Self {
+            node,
+            follower,
+            backlog,
+            members,
+            heard_at: 0,
+            scope: Scope::default(),
+            unfinished: None,
+        }
+    }
+
+    pub async fn run(mut self) -> Infallible {
+        let following = self.follower.following.clone();
+        let mut changes = following.changes();
+        loop {
+            changes.mark_unchanged();
+            let step = following.with(|it| it.step(now()));
+            let (Step::Compare(attempt, _) | Step::Stream(attempt, _)) = step else {
+                let Step::Wait(until) = step else { unreachable!() };
+                let wait = until.map_or(SECOND, |at| at.saturating_sub(now()));
+                let _ = tokio::time::timeout(Duration::from_micros(wait), changes.changed()).await;
+                self.review_members();
+                continue;
+            };
+            let called_off = changes.wait_for(|()| !following.with(|it| it.is_current(attempt)));
+            let outcome = match step {
+                Step::Stream(_, place) => tokio::select! {
+                    Err(failure) = self.stream(attempt, place) => Err(failure),
+                    _ = called_off => Ok(()),
+                },
+                // It has a thread, which looks for that itself.
+                Step::Compare(_, terms) => self.compare(attempt, terms).await,
+                Step::Wait(_) => unreachable!(),
+            };
+            self.follower.progress.lock().upstream = None;
+            if let Err(Failure(ending, why)) = outcome {
+                following.with(|it| it.on_ended(attempt, now(), ending));
+                self.note_failure(attempt.upstream, ending, why);
+            }
+            self.review_members();
+        }
+    }
+
+    fn review_members(&self) {
+        if now() > self.heard_at + MEMBERS_LAST {
+            self.members.forget_the_living();
+        }
+    }
+
+    fn url(&self, upstream: usize) -> &str {
+        self.node.config().follow.as_ref().map_or("", |it| &it.upstreams[upstream])
+    }
+
+    fn note_failure(&self, upstream: usize, ending: Ending, why: String) {
+        let known = &mut self.follower.progress.lock().failures[upstream];
+        if ending != Ending::Failed {
+            tracing::debug!(upstream = self.url(upstream), why, "following was interrupted");
+        } else if known.replace(why.clone()).as_ref() != Some(&why) {
+            tracing::warn!(upstream = self.url(upstream), why, "cannot follow");
+        }
+    }
+
+    async fn compare(&mut self, attempt: Attempt, terms: Terms) -> Result<(), Failure> {
+        let (follower, runtime) = (self.follower.clone(), Handle::current());
+        let client = follower.clients.lock()[attempt.upstream].clone();
+        let comparison =
+            Comparison { follower, client, runtime, attempt, failure: Mutex::default() };
+        let mut draft = self.unfinished.take();
+        let outcome = unblock(move || Ok((comparison.run(terms, &mut draft), draft))).await;
+        let scope;
+        (scope, self.unfinished) = outcome.map_err(failed)?;
+        self.scope = scope?;
+        Ok(())
+    }
+
+    async fn stream(&mut self, attempt: Attempt, place: Place) -> Result<Infallible, Failure> {
+        let client = self.follower.clients.lock()[attempt.upstream].clone();
+        let request = follow::encode(&Request::Stream { place, scope: self.scope.clone() });
+        let mut reply = client.ask_upstream(request, SILENCE).await?;
+        self.unfinished = None;
+        {
+            let mut progress = self.follower.progress.lock();
+            progress.upstream = Some((attempt.upstream, false));
+            progress.failures.fill(None);
+        }
+        tracing::info!(upstream = self.url(attempt.upstream), "following");
+        let delay = self.node.config().follow.as_ref().map_or(Duration::ZERO, |it| it.delay);
+        let gathering = (delay / GATHERED_PART).as_micros() as Micros;
+        let (mut frames, mut batches, mut bytes, mut since) =
+            (Frames::default(), Vec::new(), 0, now());
+        loop {
+            let part = reply
+                .next()
+                .await?
+                .ok_or_else(|| Failure(Ending::Closed, "it ended the stream".into()))?;
+            self.follower.progress.lock().bytes_in += part.len() as u64;
+            self.heard_at = now();
+            frames.add(&part);
+            bytes += part.len();
+            while let Some(frame) = frames.take().map_err(failed)? {
+                match frame {
+                    Frame::Batch(batch) => batches.push(batch),
+                    Frame::Members(rows) => self.members.show(&rows).map_err(failed)?,
+                    Frame::Beat(beat) => {
+                        self.hand_on(attempt, std::mem::take(&mut batches)).await?;
+                        if !self.follower.following.with(|it| it.on_beat(attempt, now(), beat)) {
+                            return Err(failed("it is stale"));
+                        }
+                    }
+                }
+            }
+            if self.heard_at >= since + gathering || bytes >= GATHERED_BYTES {
+                self.hand_on(attempt, std::mem::take(&mut batches)).await?;
+                (bytes, since) = (0, self.heard_at);
+            }
+        }
+    }
+
+    async fn hand_on(&mut self, attempt: Attempt, batches: Vec<Batch>) -> Result<(), Failure> {
+        if let Some(to) = batches.last().map(|it| it.to) {
+            let item = self.backlog.hold(batches).await.map_err(failed)?;
+            self.follower.following.with(|it| it.on_batches(attempt, now(), to, item));
+        }
+        Ok(())
+    }
+}
+
+/// It runs on a thread of its own.
+struct Comparison {
+    follower: Arc<Follower>,
+    client: Client,
+    runtime: Handle,
+    attempt: Attempt,
+    /// Why a question got no answer.
+    failure: Mutex<Option<Failure>>,
+}
+
+impl Comparison {
+    /// It leaves the draft in `unfinished` if that can be used again.
+    fn run(&self, terms: Terms, unfinished: &mut Option<Draft>) -> Result<Scope, Failure> {
+        let (following, upstream) = (&self.follower.following, self.attempt.upstream);
+        let (own, scope) = following.holdings().map_err(failed)?;
+        let offer: Offer = self.ask(&Request::Hello(terms.hello(&own, scope)))?;
+        let (offered_at, outline) = (now(), FleetState::from(&offer.outline));
+        let goes_back =
+            terms.judge(&own, &outline).map_err(|it| failed(shortfall(it).unwrap_or_default()))?;
+        let catalog: Catalog =
+            serde_json::from_slice(&offer.catalog).map_err(|_| failed(Malformed))?;
+        self.follower.progress.lock().upstream = Some((upstream, true));
+        let mut draft = following.draft(&offer.scope, unfinished.take()).map_err(failed)?;
+        let ask = |table, ask| {
+            self.ask::<Answer>(&Request::Ask { moment: offer.moment, table, ask }).map_err(
+                |failure| {
+                    *self.failure.lock() = Some(failure);
+                    meshrow_store::Error::Client(ApiError::new(Code::NotReady, "no answer"))
+                },
+            )
+        };
+        if let Err(error) = draft.compare(&catalog, &ask) {
+            let failure = self.failure.lock().take();
+            *unfinished = failure.is_some().then_some(draft);
+            return Err(
+                failure.unwrap_or_else(|| failed(format!("the comparison failed here: {error}")))
+            );
+        }
+        let item = draft.finish(outline, goes_back);
+        following.with(|it| it.on_compared(self.attempt, offered_at, offer.place, item));
+        self.follower.progress.lock().comparisons += 1;
+        tracing::info!("compared its rows in {:.1?}", Duration::from_micros(now() - offered_at));
+        Ok(offer.scope)
+    }
+
+    fn ask<T: serde::de::DeserializeOwned>(&self, request: &Request) -> Result<T, Failure> {
+        let (following, is_hello) =
+            (&self.follower.following, matches!(request, Request::Hello(_)));
+        let mut changes = following.changes();
+        let called_off = changes.wait_for(|()| !following.with(|it| it.is_current(self.attempt)));
+        let answer = async {
+            loop {
+                match self.client.ask_upstream(follow::encode(request), PATIENCE).await {
+                    Err(error) if error.code() == Some(Code::Overloaded) && !is_hello => {
+                        tokio::time::sleep(Duration::from_millis(fastrand::u64(20..100))).await;
+                    }
+                    reply => return reply?.whole().await,
+                }
+            }
+        };
+        let bytes = self.runtime.block_on(async {
+            tokio::select! {
+                _ = called_off => Err(Failure(Ending::Closed, "it was called off".into())),
+                bytes = answer => Ok(bytes?),
+            }
+        })?;
+        self.follower.progress.lock().bytes_in += bytes.len() as u64;
+        follow::decode(&bytes).map_err(failed)
+    }
+}

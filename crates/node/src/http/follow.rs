@@ -1,0 +1,76 @@
+//! The routes for followers, and those that a follower has itself.
+
+use std::convert::Infallible;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::{Path, Request, State};
+use futures_util::{StreamExt, stream};
+use meshrow_api::{ApiError, Code};
+use meshrow_core::follow;
+
+use super::body;
+use super::reply::{self, Failure, Reply};
+use super::routes::{App, Who};
+use crate::follower::{Order, refusal};
+use crate::record;
+
+pub(super) const FOLLOW: &str = "/v1/follow";
+const BINARY: &str = "application/octet-stream";
+
+/// All other routes need a member.
+const OF_FOLLOWERS: [&str; 10] = [
+    "/v1/queries",
+    "/v1/subscriptions",
+    "/v1/updates",
+    "/v1/schema",
+    "/v1/health",
+    "/v1/status",
+    "/v1/digest",
+    "/metrics",
+    "/refresh.js",
+    FOLLOW,
+];
+
+pub(super) async fn refuse_member_routes(request: Request) -> Result<Request, Failure> {
+    let path = request.uri().path();
+    let is_there = path == "/" || OF_FOLLOWERS.iter().any(|it| path.starts_with(it));
+    if is_there { Ok(request) } else { Err(refusal().into()) }
+}
+
+pub(super) async fn serve(
+    State(App { node }): State<App>,
+    Extension(caller): Who,
+    mut body: Body,
+) -> Reply {
+    let request = follow::decode(&body::read(&mut body, body::MAX_OTHER_BYTES).await?);
+    let body = match request.map_err(|error| ApiError::new(Code::BadRequest, error))? {
+        follow::Request::Hello(hello) => node.greet_follower(&caller, hello).await?.into(),
+        follow::Request::Ask { moment, table, ask } => {
+            node.answer_follower(&caller, (moment, table), ask).await?.into()
+        }
+        follow::Request::Stream { place, scope } => {
+            let batches = node.stream_to_follower(&caller, place, &scope)?;
+            let runs =
+                stream::unfold(batches, async |mut it| Some((stream::iter(it.next().await?), it)));
+            Body::from_stream(runs.flatten().map(Ok::<_, Infallible>))
+        }
+    };
+    Ok(reply::with_type(BINARY, body))
+}
+
+pub(super) async fn obey(
+    State(app): State<App>,
+    Extension(caller): Who,
+    Path(word): Path<String>,
+) -> Reply {
+    let order = match &*word {
+        "pause" => Order::Pause,
+        "resume" => Order::Resume,
+        "rewind" => Order::Rewind,
+        _ => Err(ApiError::new(Code::NotFound, format!("there is no route {FOLLOW}/{word}")))?,
+    };
+    record::asked(&caller, &word, None);
+    app.node.take_order(order).await?;
+    Ok(reply::json(&app.node.status(&caller).await))
+}

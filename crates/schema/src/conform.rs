@@ -1,0 +1,172 @@
+//! Takes a database from any schema to a given one, without the changes that led there.
+//!
+//! It keeps what rows it can, but promises nothing of them: a follower compares them afterwards.
+
+use rusqlite::Connection;
+
+use crate::change::Step;
+use crate::computed::{blames_row, run_step, set_stored_sql};
+use crate::lexer::{render, tokenize};
+use crate::syntax::TableSyntax;
+use crate::{
+    Catalog, Error, Generated, Guarding, Index, RESERVED_PREFIX, Table, guards, quote, tidy,
+};
+
+/// Runs inside the caller's transaction, on the same terms as [`apply`](crate::apply).
+pub fn conform(conn: &Connection, target: &Catalog) -> Result<(), Error> {
+    let old = Catalog::load(conn)?;
+    guards::lower(conn, &old)?;
+    for view in &old.views {
+        conn.execute_batch(&format!("DROP VIEW main.{}", quote(&view.name)))?;
+    }
+    let kept = kept_indexes(&old, target);
+    for index in old.indexes.iter().filter(|it| !kept.contains(it)) {
+        conn.execute_batch(&format!("DROP INDEX main.{}", quote(&index.name)))?;
+    }
+    // Tables may have swapped their names, so all that go or change make way first.
+    for table in &old.tables {
+        let name = quote(&table.name);
+        match target.table_by_id(table.id) {
+            Some(new) if stays(table, new) => {}
+            Some(_) => conn.execute_batch(&format!(
+                "CREATE TABLE main.{} AS SELECT {} FROM main.{name}; DROP TABLE main.{name}",
+                aside(table),
+                list(table.stored_columns().map(|it| format!(
+                    "+{} AS c{}",
+                    quote(&it.name),
+                    it.id
+                )))
+            ))?,
+            None => conn.execute_batch(&format!("DROP TABLE main.{name}"))?,
+        }
+    }
+    for table in &target.tables {
+        match old.table_by_id(table.id) {
+            Some(was) if was.sql == table.sql => {}
+            Some(was) if stays(was, table) => set_stored_sql(conn, &table.name, &table.sql)?,
+            Some(was) => rebuild(conn, was, table)?,
+            None => conn.execute_batch(&table.sql)?,
+        }
+    }
+    // An index may need the catalog's table, if it fails on some row.
+    target.store(conn)?;
+    for index in target.indexes.iter().filter(|it| !kept.contains(it)) {
+        run_step(conn, &Step { sql: index.sql.clone(), before: None, after: None }, None)?;
+    }
+    target.views.iter().try_for_each(|view| conn.execute_batch(&view.sql))?;
+    tidy::sort(conn)?;
+    guards::raise(conn, target, Guarding::Format6)
+}
+
+/// The indexes that [`conform`] need not build. The planner breaks ties by the order of a table's
+/// indexes, so none is kept that follows a new one.
+pub fn kept_indexes(old: &Catalog, target: &Catalog) -> Vec<Index> {
+    let mut kept = Vec::new();
+    for table in &target.tables {
+        if old.table_by_id(table.id).is_some_and(|was| stays(was, table)) {
+            let mut had = old.indexes.iter().filter(|it| it.table == table.name);
+            let wanted = target.indexes.iter().filter(|it| it.table == table.name);
+            kept.extend(wanted.take_while(|index| had.any(|it| it == *index)).cloned());
+        }
+    }
+    kept
+}
+
+/// Whether its rows and its indexes' entries are right as they are: at most, columns were added.
+fn stays(old: &Table, new: &Table) -> bool {
+    let definitions = |table: &Table| {
+        let tokens = tokenize(&table.sql);
+        TableSyntax::parse(&tokens).map(|it| Vec::from_iter(it.definitions().map(render)))
+    };
+    let only_adds = || {
+        (&old.name, &old.key, old.strict) == (&new.name, &new.key, new.strict)
+            && new
+                .columns
+                .strip_prefix(&old.columns[..])
+                .is_some_and(|added| added.iter().all(|it| it.generated != Some(Generated::Stored)))
+            && definitions(old)
+                .zip(definitions(new))
+                .is_some_and(|(old, new)| old.iter().all(|definition| new.contains(definition)))
+    };
+    old.sql == new.sql || only_adds()
+}
+
+fn aside(table: &Table) -> String {
+    format!("{RESERVED_PREFIX}aside_{}", table.id)
+}
+
+fn list(items: impl Iterator<Item = String>) -> String {
+    Vec::from_iter(items).join(", ")
+}
+
+fn rebuild(conn: &Connection, old: &Table, new: &Table) -> Result<(), Error> {
+    conn.execute_batch(&new.sql)?;
+    let common =
+        || new.stored_columns().filter(|it| old.stored_columns().any(|was| was.id == it.id));
+    let copy = format!(
+        "INSERT OR IGNORE INTO main.{} ({}) SELECT {} FROM main.{}",
+        quote(&new.name),
+        list(common().map(|it| quote(&it.name))),
+        list(common().map(|it| format!("c{}", it.id))),
+        aside(old)
+    );
+    match conn.execute_batch(&copy) {
+        Err(error) if !blames_row(&error) => Err(error.into()),
+        _ => Ok(conn.execute_batch(&format!("DROP TABLE main.{}", aside(old)))?),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{apply, plan};
+
+    fn migrate(conn: &Connection, ddl: &[&str]) -> Catalog {
+        let change = plan(&Catalog::load(conn).unwrap(), ddl).unwrap();
+        let catalog = apply(conn, &change).unwrap();
+        tidy(conn, &catalog, Guarding::Format6).unwrap().unwrap_or(catalog)
+    }
+
+    fn text(conn: &Connection, sql: &str) -> String {
+        conn.query_row(sql, [], |row| row.get(0)).unwrap()
+    }
+
+    #[test]
+    fn a_copy_comes_to_the_same_schema_and_keeps_its_rows() {
+        let first = [
+            "CREATE TABLE a (k TEXT COLLATE NOCASE PRIMARY KEY, v INT, w TEXT)",
+            "CREATE TABLE b (k INT, j INT, v, PRIMARY KEY (k, j DESC))",
+            "CREATE INDEX one ON a (v)",
+            "CREATE INDEX two ON a (w)",
+            "CREATE VIEW both_tables AS SELECT a.v FROM a JOIN b USING (v)",
+        ];
+        let changes: [(&[&str], &str); 6] = [
+            (&["ALTER TABLE a ADD COLUMN x INT DEFAULT 7"], "a"),
+            (&["ALTER TABLE a RENAME COLUMN w TO x"], "a"),
+            (&["DROP INDEX one", "CREATE INDEX one ON a (v)"], "a"),
+            (&["DROP INDEX two", "ALTER TABLE a DROP COLUMN w"], "a"),
+            (&["DROP VIEW both_tables", "DROP TABLE b", "CREATE TABLE b (k INT PRIMARY KEY)"], "a"),
+            (
+                &[
+                    "ALTER TABLE a RENAME TO c",
+                    "ALTER TABLE b RENAME TO a",
+                    "ALTER TABLE c RENAME TO b",
+                ],
+                "b",
+            ),
+        ];
+        for (ddl, table) in changes {
+            let [member, copy] = [(); 2].map(|()| Connection::open_in_memory().unwrap());
+            conform(&copy, &migrate(&member, &first)).unwrap();
+            copy.execute_batch("INSERT INTO a VALUES ('K', 1, '2')").unwrap();
+            let target = migrate(&member, ddl);
+            conform(&copy, &target).unwrap();
+            assert_eq!(Catalog::load(&copy).unwrap(), target);
+            let objects =
+                "SELECT group_concat(sql, ';' ORDER BY type, tbl_name, rowid) FROM sqlite_schema";
+            assert_eq!(text(&copy, objects), text(&member, objects), "{ddl:?}");
+            assert_eq!(text(&copy, &format!("SELECT k || v FROM {table}")), "K1", "{ddl:?}");
+            assert_eq!(text(&copy, "PRAGMA integrity_check"), "ok");
+        }
+    }
+}

@@ -44,9 +44,9 @@ We ran the parts of 3.55.0's own suite that cover queries on the edited source, 
 | `6983525cf6`, `68e375825d` | JSON becomes a string, from an index or beside a window | `subtype-from-index`, `subtype-beside-window`. Through a subquery it may still be either, as in every SQLite |
 | `e1ad308b34` | `jsonb()` gives two results for one text | `cached-jsonb` |
 | `1be711c5ad` | `json_each()` reads freed memory | `argument-of-json-each` |
-| `eb562fa8a7`, `38a4bb5154`, `31a332e001` | Odd arguments of dates, and exponents of 15 digits | `weekday-with-exponent`, `time-without-date`, `long-exponent`. `stored-dates` keeps the first two out of indexes and generated columns |
-| `9c488afe63` | `printf()` rounds twice, so a near tie can go up | **Left.** See below |
-| `0b2dd115a6`, `a1b17323b4` | `json_valid(x, 8)` passes a hand-made blob with a broken escape | **Left.** See below |
+| `eb562fa8a7`, `38a4bb5154`, `31a332e001` | Odd arguments of dates, and exponents of 15 digits | `weekday-with-exponent`, `time-without-date`, `long-exponent`. |
+| `9c488afe63` | `printf()` rounds twice, so a near tie can go up | `near-tie`. `round()` and the text of a real are unchanged, since each is right for the digits that the real shows |
+| `0b2dd115a6`, `a1b17323b4` | `json_valid(x, 8)` passes a hand-made blob with a broken escape | `broken-escape` |
 | `0afe1dadf8`, `f60106aeb0`, `7113a0429a`, `7dbbf7021b` | Skipped rows, and lost types | They need `ANALYZE` or `CREATE TABLE AS`. Staged, and right |
 | `6aa7b4d277`, `318e80e8f8` | JSON's subtype in an index, and deep generated columns | Staged. The schema's rules refuse both |
 | `1f7aae0fce`, `b95bb0a82c`, `974f0c66d7` | The authorizer misses `USING` and some subqueries | Grants and passing go by the statement's text for that reason |
@@ -55,13 +55,11 @@ We ran the parts of 3.55.0's own suite that cover queries on the edited source, 
 | `cb28ed859d` | A close can drop another thread's lock | Read only. It needs a moment at which no connection holds one, and the writer's always does |
 | The rest | Damaged files, UTF-16, failed allocations, the C interface, speed | By their messages only |
 
-**Why two are left.** We edited both, and took the edits out. Each changes a pure function for values that a stored index may already hold, so the node would look for an entry that is not there. Three tests of poisoned rows showed that for `json_valid`. The first would also part the node from readers that have 3.55.0.
-
 ## A second reading
 
 A reader who had written none of this ran about 35,000 random queries on the edited and the unedited source, with SQLite's assertions on. Joins, `IN`, compounds and frames gave the same rows, and nothing crashed. Four things were wrong.
 
-- **Three edits changed pure functions after all.** An index that 0.5.0 had built on `date(at, 'start of day')` no longer found its rows. The dates in a schema now keep their old values. [What is left](bugs/sqlite_functions_keep_old_answers.md) is listed.
+- **Three edits changed pure functions after all.** An index that 0.5.0 had built on `date(at, 'start of day')` no longer found its rows. For a while the dates in a schema kept their old values, which [only moved the fault](bugs/sqlite_functions_keep_old_answers.md).
 - **JSON beside a window** still became a string if it came from `json_each()`, or from `max()` of a virtual column.
 - **That edit lost a collation,** since a `CASE` has none. So `json_array(nullif(name, 'A'))` of a virtual `NOCASE` column became wrong.
 - **The guard for `Inf` closed ordinary views** to older readers, such as `price * qty` with an index on it. A guard around that expression would cost the node its index. The older reader now first scans those columns for the text, which costs it one pass of the table for each query. The node skips that.
@@ -70,24 +68,21 @@ Ten of our cases were close to the tests in those commits but for their names. T
 
 ## Mending a function whose results are stored
 
-Could `printf()` and `json_valid()` be right in queries and keep their old values in a schema, as the dates do? We reasoned through these options, and built none.
+Five edits change pure functions, whose old results an index or a stored column may hold. Today's rules keep `printf()` and the dates out of schemas, so this mostly concerns fleets with an older schema.
 
 | Option | Outcome |
 |---|---|
-| Tell the callers apart, as `stored-dates` does | The planner matches a query's expression with an index's by its form. A search for the right value then misses the row, which is filed under the old one. `known_issue_that_an_index_drops_the_zone_of_a_time_without_a_date` shows this for dates. The two functions are wrong today, but agree with their indexes |
-| Also forbid that match | Every such index would go unused, and `INDEXED BY` a partial one would fail. A generated column would still differ from its own expression |
+| Be right in queries, and keep the old values in a schema | Built for dates. The planner matches a query's expression with an index's by its form, so a search for the right value missed the row |
+| Also forbid that match | Every such index would go unused. A generated column would still differ from its own expression |
 | Give the old value in any statement that reads such a table | Creating an index would change an answer |
-| **Compute stored values again at a format** | The only one that is right everywhere. Not built |
+| Keep the old functions until format 6, and then rebuild all computed indexes | Every connection needs a flag that follows its snapshot, also those in memory. Every fleet would stop writing for the rebuild, on all nodes at once |
+| **Be right at once, and look at each file as it opens** | **Chosen** |
 
-The design of the last:
+Each of those edits adds to a counter of its thread when its answer may differ from the unedited one. Until the fleet reaches format 6, a node that opens its file, a snapshot or a backup evaluates the schema's expressions in one scan of each table that has any. Only if the counter moves does it rebuild that table's indexes and rewrite the rows that differ. So almost every fleet pays one scan for each start during the upgrade, and nothing later.
 
-1. Each connection has a flag for the old functions, which replaces `isForSchema`. It follows the format in the snapshot that the connection reads, so queries and indexes always agree. The conversion of exponents has no connection, and stays mended.
-2. The transaction that switches the format also clears the flag, rewrites the stored generated columns, and then rebuilds each index that has an expression, a condition or a generated column. It takes all of them, since arithmetic on a text can hide an exponent. A crash leaves the old state or the new. Writes wait for it once, as for the stored zeros.
-3. A snapshot, backup or restored file of the older format goes through the same step. The audit compares only nodes on the same side of it.
-4. A row that a check now rejects is kept and reported. So is one that a peer wrote before its own switch, since it was confirmed.
-5. A test upgrades a fleet of 0.5.0 that holds each faulty value, kills a node within the step, and compares each indexed query with a scan.
+**What it costs a fleet that does hold such a value.** Until all nodes run this release, the two releases differ in that stored column, as they do in queries. A node of 0.5.0 that takes a whole file from a newer one gets an index entry that it would have computed otherwise. We did not test what it does on deleting that row. A program that reads `data.db` with an unedited SQLite computes the old value, and finds the right one in the index.
 
-**Unsolved.** A program that reads `data.db` with an unedited SQLite still computes the old values, and would disagree with the new indexes. Its views need a guard like the one for `Inf`.
+**Wrong guesses.** We took `%e` to round twice at few digits as well, but it cuts the first time. We also blamed a failing test on `NOT INDEXED`, which does work without a rowid.
 
 ## Costs
 

@@ -1,15 +1,16 @@
-# Some of SQLite's functions keep a wrong answer
+# Some of SQLite's functions kept a wrong answer
 
 **Found by** reading [SQLite's later commits](../sqlite-faults.md), and then our edits.
 
-**How it shows.**
+**How it showed.**
 
-- `printf()` rounds twice, so a real just below a tie can go up in its last digit.
-- `json_valid(x, 8)` passes a hand-made blob with a broken escape.
-- In an index, a generated column or a check, `weekday` and `start of` drop the zone or the 24th hour of a time without a date. There too, `weekday 50e-1` goes backwards. Elsewhere these are right, so a query's answer can depend on an index.
+- `printf()` rounded twice, so a real just below a tie could go up in its last digit.
+- `json_valid(x, 8)` passed a hand-made blob with a broken escape.
+- In an index, a generated column or a check, `weekday` and `start of` dropped the zone or the 24th hour of a time without a date, and `weekday 50e-1` went backwards. Elsewhere these were right, so a query's answer could depend on an index.
+- An index or stored column that 0.5.0 had computed from an exponent of 15 digits or more kept a wrong number.
 
-**Still open.** Indexes and stored columns hold these results, and each node computes its own. A changed function would part them from their rows, and the nodes of two releases from each other. A fix must switch at a format of the fleet, and [compute those values again](../sqlite-faults.md#mending-a-function-whose-results-are-stored).
+**Cause.** Files hold these results, so we had not dared to change the functions.
 
-**One that was changed.** 0.5.0 misread some exponents of 15 digits or more. The conversion cannot tell for whom it works, so an index or stored column that was computed from such a text keeps the old number.
+**Fix.** The functions are right everywhere, and a node [computes again](../sqlite-faults.md#mending-a-function-whose-results-are-stored) what an earlier release stored.
 
-**Tests.** The case `stored-dates` in `crates/sqlite/tests/cases.toml` holds the old dates. `crates/sqlite/tests/known_issues.rs` shows each fault. Its test of exponents writes the old number by hand and runs no node, so a fix at a format must replace it with a test of an upgrade.
+**Tests.** `crates/sqlite/tests/cases.toml` has a case for each function. `crates/store/tests/store/old_answers.rs` puts each old result into five kinds of index and column. It writes them by hand, and runs no earlier release.

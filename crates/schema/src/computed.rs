@@ -228,6 +228,34 @@ impl Table {
         Ok(format!("{} ({list}) {}", render(syntax.head), render(syntax.options)))
     }
 
+    /// Expressions which together do all the computing behind the table's stored columns, and behind
+    /// these indexes of it.
+    pub fn computations(&self, indexes: &[Index]) -> Result<Vec<String>, Error> {
+        let stored = self.columns.iter().filter(|it| it.generated == Some(Generated::Stored));
+        let generations = stored.filter_map(|it| self.generation(&it.name));
+        let mut all = Vec::from_iter(generations.map(|it| format!("CAST(({it}) AS NUMERIC)")));
+        let is_given =
+            |it: &Token| self.column(&it.unquoted()).is_some_and(|it| it.generated.is_none());
+        for index in indexes {
+            let tokens = tokenize(&index.sql);
+            let IndexSyntax { terms, condition, .. } = IndexSyntax::of(&tokens)?;
+            let terms = terms.into_iter().filter(|it| !matches!(it, [name] if is_given(name)));
+            let terms = terms.map(|it| match it {
+                [name] if name.kind == Kind::String => quote(&name.unquoted()),
+                _ => render(it),
+            });
+            match condition {
+                [] => all.extend(terms),
+                _ => all.extend(
+                    terms
+                        .chain(["1".into()])
+                        .map(|it| format!("CASE WHEN {} THEN {it} END", render(condition))),
+                ),
+            }
+        }
+        Ok(all)
+    }
+
     /// The columns that `sql` may read, also through those that are generated.
     pub fn columns_behind(&self, sql: &str) -> Vec<&Column> {
         let mut pending = possible_names(sql);

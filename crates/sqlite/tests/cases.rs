@@ -72,8 +72,27 @@ fn groups_stay_whole_in_a_sort_of_very_wide_records() {
 }
 
 #[test]
+fn printf_rounds_reals_near_a_tie_as_exact_arithmetic_does() {
+    let conn = Connection::open_in_memory().unwrap();
+    let mut print = conn.prepare("SELECT printf('%.*f', ?1, ?2), printf('%.*e', ?1, ?2)").unwrap();
+    for (digits, places) in (0..4000).flat_map(|it| (0..6).map(move |places| (it * 37, places))) {
+        let tie: f64 = format!("{digits}5e-{}", places + 1).parse().unwrap();
+        // Rust takes a true tie to the even digit, and SQLite takes it up.
+        let is_true_tie = |real: &f64| format!("{real:.80}").trim_end_matches('0').len() < 16;
+        for real in [tie.next_down(), tie, tie.next_up()].into_iter().filter(|it| !is_true_tie(it))
+        {
+            let (fixed, floating): (String, String) =
+                print.query_row((places, real), |row| row.try_into()).unwrap();
+            let places = places as usize;
+            assert_eq!(fixed, format!("{real:.places$}"), "{real:?}");
+            assert_eq!(floating.parse::<f64>(), format!("{real:.places$e}").parse(), "{real:?}");
+        }
+    }
+}
+
+#[test]
 fn each_edit_has_a_case() {
     let edits: toml::Table = toml::from_str(include_str!("../edits.toml")).unwrap();
     let bare: Vec<_> = edits.keys().filter(|name| !cases().contains_key(*name)).collect();
-    assert_eq!(bare, ["notes", "unknown-time", "wide-sort"]);
+    assert_eq!(bare, ["count-of-changed-answers", "notes", "unknown-time", "wide-sort"]);
 }

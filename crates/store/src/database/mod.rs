@@ -6,6 +6,7 @@ mod own;
 mod pages;
 mod preview;
 mod queues;
+mod recompute;
 mod reindex;
 mod room;
 mod rows;
@@ -192,6 +193,7 @@ impl Database {
         if database.live()?.checksums().guard.is_on() {
             database.guard_second_names()?;
         }
+        database.recompute_old_answers()?;
         Ok(database)
     }
 
@@ -238,7 +240,9 @@ impl Database {
         durable::repair(path)?;
         let conn = file::open(path)?.ok_or_else(|| Error::Damaged("it is blank".into()))?;
         conn.execute_batch(copy::UNSAFE_AND_FAST)?;
-        Self::on(conn, (None, None), path)
+        let mut database = Self::on(conn, (None, None), path)?;
+        database.recompute_old_answers()?;
+        Ok(database)
     }
 
     fn on(

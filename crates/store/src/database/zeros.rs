@@ -11,9 +11,13 @@ use crate::Result;
 const DONE: &str = "zeros";
 
 impl Database {
+    pub(super) fn has_reached_format_6(&self) -> Result<bool> {
+        Ok(self.meta(DONE)?.is_some())
+    }
+
     /// Does so once for each file, in the open batch. Says whether any row changed.
     pub(super) fn convert_negative_zeros(&mut self) -> Result<bool> {
-        if self.meta(DONE)?.is_some() {
+        if self.has_reached_format_6()? {
             return Ok(false);
         }
         let mut changed = 0;

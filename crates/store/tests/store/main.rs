@@ -11,6 +11,7 @@ mod memos;
 mod merge;
 mod misfits;
 mod node;
+mod old_answers;
 mod pages;
 mod parking;
 mod passing;

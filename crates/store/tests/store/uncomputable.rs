@@ -75,7 +75,7 @@ fn an_agreed_index_that_cannot_be_built_blocks_no_later_change() {
     let [mut a, mut b] = fleet(T);
     let blob = a.write(1, &["INSERT INTO t (id, m) VALUES (1, x'7c1761495c782f2f')"]);
     for node in [&mut a, &mut b] {
-        node.migrate_unjudged("CREATE INDEX i ON t (m -> 'a' ->> 'b') WHERE json_valid(m, 10)");
+        node.migrate_unjudged("CREATE INDEX i ON t (m -> 'a' ->> 'b') WHERE json_valid(m, 6)");
         node.migrate("ALTER TABLE t ADD later");
     }
     b.apply(&[&blob]);

@@ -70,10 +70,14 @@ fn a_halted_fleet_goes_on_once_it_is_upgraded_and_says_what_to_correct() {
     for node in &nodes {
         node.await_health();
         assert_eq!(node.rows("SELECT meta, flag, v FROM t, wide"), json!([["oops", 1, 2]]));
-        eventually("the status names both indexes", || {
-            let warnings = node.status()["warnings"].to_string();
-            ["index i is not in use", "index b is not"].iter().all(|it| warnings.contains(it))
-        });
+        let warnings = || node.status()["warnings"].to_string();
+        eventually("the status names the index", || warnings().contains("index i is not in use"));
+        // 0.1.0 could not build this one, since its `json_valid()` passed a broken blob.
+        let index = node.rows("SELECT sql FROM sqlite_schema WHERE name = 'b'");
+        let (_, guard) = index[0][0].as_str().unwrap().split_once(" WHERE ").unwrap();
+        assert!(guard.contains("json_valid") && !guard.contains("suspended"), "{guard}");
+        assert_eq!(node.rows(&format!("SELECT id FROM t INDEXED BY b WHERE {guard}")), json!([]));
+        assert!(!warnings().contains("index b"), "{}", warnings());
     }
     let numbered = nodes[0].write("INSERT INTO u (id) VALUES ('a')");
     numbered.refused(400, "forbidden", "last_insert_rowid");

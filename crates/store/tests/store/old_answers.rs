@@ -70,7 +70,7 @@ fn a_file_opens_with_its_indexes_and_stored_columns_right() {
             node.reopen();
             assert_eq!(count(&node.db, &search), ["1"], "{schema} with {computed}");
             node.write(1, &["DELETE FROM t"]);
-            assert_eq!(rows(node.db.connection(), "pragma_integrity_check"), ["ok"]);
+            assert_eq!(rows(node.db.connection(), "pragma_integrity_check"), ["'ok'"]);
         }
     }
 }

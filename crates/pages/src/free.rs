@@ -84,7 +84,10 @@ fn broken_list(page: u32) -> Error {
 }
 
 /// The caller must then write the page.
-pub(crate) fn allocate(pages: &mut impl PagesMut) -> Result<u32> {
+pub fn allocate(pages: &mut impl PagesMut) -> Result<u32> {
+    if let Some(page) = pages.lend_free() {
+        return page;
+    }
     let mut space = Space::read(pages)?;
     let number = space.trunk;
     if number == 0 {
@@ -109,7 +112,10 @@ pub(crate) fn allocate(pages: &mut impl PagesMut) -> Result<u32> {
     space.write(pages).map(|()| page)
 }
 
-pub(crate) fn release(pages: &mut impl PagesMut, page: u32) -> Result<()> {
+pub fn release(pages: &mut impl PagesMut, page: u32) -> Result<()> {
+    if pages.keep_free(page) {
+        return Ok(());
+    }
     let mut space = Space::read(pages)?;
     if !space.has(page) || page == space.trunk {
         return Err(damaged(page, "a tree has it, though it is free or outside the file"));

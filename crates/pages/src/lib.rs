@@ -29,7 +29,7 @@ pub use self::btree::{
 };
 pub use self::editor::{Editor, Found, Indexes, Outcome};
 pub use self::error::{Error, Result};
-pub use self::free::{LOCK_BYTE, Trunk};
+pub use self::free::{LOCK_BYTE, Trunk, allocate, release};
 pub use self::index_build::build_index;
 pub use self::order::has_zero;
 pub use self::sort::{Sorted, Sorter, Sorting};

@@ -40,6 +40,16 @@ pub trait PagesMut: Pages {
 
     /// The same for a page whose every byte will be set. It may lie past the old end.
     fn fresh(&mut self, page: u32) -> Result<&mut [u8]>;
+
+    /// A page to use, if the source hands those out itself.
+    fn lend_free(&mut self) -> Option<Result<u32>> {
+        None
+    }
+
+    /// Says whether the source keeps this page, which then stays off the list of free ones.
+    fn keep_free(&mut self, _page: u32) -> bool {
+        false
+    }
 }
 
 /// A whole database in memory.

@@ -46,10 +46,10 @@ mod workspace;
 pub use changes::{
     Frozen, Judge, Source, Verdicts, for_each_readable, for_each_remembered, write_changes,
 };
-pub use database::{Amendments, Database, Local, Merge, Original, OwnQueue, SchemaHistory};
+pub use database::{Amendments, Database, Ended, Local, Merge, Original, OwnQueue, SchemaHistory};
 pub use durable::{
     Admission, Blanked, Companions, DirectInstall, Durability, Exposure, PageScan, PageSnapshot,
-    Publication, Rescued, Usage, consolidate, disconnect_orphans, disconnect_readers,
+    Publication, Rescued, ShownPages, Usage, consolidate, disconnect_orphans, disconnect_readers,
     has_lost_name, is_hidden, repair, replace_spare_pages, rescue, unseal,
 };
 pub use error::{Error, Result, unknown_time};

@@ -5,9 +5,10 @@
 //! the cells have in common. `journal/signposts.md` has the figures.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::page::Page;
 use super::search::{Key, UNKNOWN};
@@ -29,10 +30,14 @@ const CHILD: usize = size_of::<u32>();
 pub struct Signposts {
     /// The number of values in a key, the length of what the keys share, those bytes, a mark for each
     /// cell, and the children. It is empty for a page that must be read, since a key overflows.
-    by_page: HashMap<u32, Box<[u8]>>,
+    by_page: ByPage,
     bytes: usize,
     pub(super) edition: Edition,
+    /// If it is a [branch](Self::branch), those that it began with, and the pages that have lost theirs.
+    trunk: Option<(Arc<ByPage>, HashSet<u32>)>,
 }
+
+type ByPage = HashMap<u32, Box<[u8]>>;
 
 /// Stays the same only until a signpost is dropped. No two sets of them share one, not even clones.
 pub(super) struct Edition(pub u64);
@@ -67,6 +72,44 @@ impl Signposts {
             self.bytes -= old.len() + ENTRY_BYTES;
             self.edition = Edition::default();
         }
+        if let Some((shared, forgotten)) = &mut self.trunk
+            && shared.contains_key(&page)
+            && forgotten.insert(page)
+        {
+            self.edition = Edition::default();
+        }
+    }
+
+    #[inline(always)]
+    fn get(&self, page: u32) -> Option<&[u8]> {
+        let shared = || {
+            let (shared, forgotten) = self.trunk.as_ref()?;
+            shared.get(&page).filter(|_| !forgotten.contains(&page))
+        };
+        self.by_page.get(&page).or_else(shared).map(|it| &**it)
+    }
+
+    /// Lends them all to so many threads, each of which changes other pages. They must be
+    /// [rejoined](Self::rejoin).
+    pub fn branch(&mut self, count: usize) -> Vec<Self> {
+        let shared = Arc::new(std::mem::take(&mut self.by_page));
+        self.trunk = Some((shared, HashSet::default()));
+        (0..count).map(|_| Self { trunk: self.trunk.clone(), ..Self::default() }).collect()
+    }
+
+    /// Gives the pages that have got a signpost meanwhile.
+    pub fn rejoin(&mut self, mut branches: Vec<Self>) -> Vec<u32> {
+        let forgotten = branches.iter_mut().filter_map(|it| it.trunk.take()).flat_map(|it| it.1);
+        let (forgotten, mut added) = (Vec::from_iter(forgotten), Vec::new());
+        if let Some((shared, _)) = self.trunk.take() {
+            self.by_page = Arc::unwrap_or_clone(shared);
+        }
+        forgotten.into_iter().for_each(|page| self.forget(page));
+        for (page, signpost) in branches.into_iter().flat_map(|it| it.by_page) {
+            self.insert(page, signpost);
+            added.push(page);
+        }
+        added
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(u32) -> bool) {
@@ -83,7 +126,7 @@ impl Signposts {
     fn insert(&mut self, page: u32, signpost: Box<[u8]>) {
         self.forget(page);
         if self.bytes >= MOST_BYTES {
-            self.clear();
+            *self = Self { trunk: self.trunk.take(), ..Self::default() };
         }
         self.bytes += signpost.len() + ENTRY_BYTES;
         self.by_page.insert(page, signpost);
@@ -93,7 +136,7 @@ impl Signposts {
 /// A page's signpost, which starts on its way into the processor's cache.
 #[inline(always)]
 pub(super) fn signpost(pages: &impl Pages, page: u32) -> Option<&[u8]> {
-    pages.signposts()?.by_page.get(&page).map(|it| &**it).inspect(|it| prefetch(it))
+    pages.signposts()?.get(page).inspect(|it| prefetch(it))
 }
 
 /// `key` is as [`put_sort_key`] wrote it.

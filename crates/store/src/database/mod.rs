@@ -1,5 +1,6 @@
 //! The writer's side of the file: batches of local and peers' transactions.
 
+mod ended;
 mod keyed;
 mod merge;
 mod own;
@@ -32,6 +33,7 @@ use meshrow_model::{Code, Statement, StatementResult};
 use meshrow_schema::{Catalog, Change, Guarding};
 use rusqlite::Connection;
 
+pub use self::ended::Ended;
 pub use self::merge::Merge;
 pub use self::own::Original;
 pub use self::preview::Amendments;
@@ -349,15 +351,24 @@ impl Database {
 
     /// Makes the batch visible. It survives a crash of the process, but not yet a power cut.
     pub fn commit(&mut self) -> Result<()> {
+        let ended = self.end()?;
+        if ended.is_empty() {
+            self.checkpointer.iter().try_for_each(Checkpointer::drain)?;
+        }
+        ended.show()
+    }
+
+    /// Ends the batch, and shows nothing. The next may begin at once, and builds on it. Another thread
+    /// should show it, since some calls wait for that.
+    pub fn end(&mut self) -> Result<Ended> {
         if !std::mem::take(&mut self.is_written_ahead) {
             self.finish_batch()?;
         }
-        let (feed, batch) = (self.feed.clone(), std::mem::take(&mut self.batch));
-        feed.around(|| self.direct.commit(), || summarise(&batch))?;
-        self.checkpointer.iter_mut().for_each(Checkpointer::reserve_growth);
+        let steps = std::mem::take(&mut self.batch);
+        let ended = Ended::new(self.direct.end()?, self.feed.clone(), steps);
         self.replica.versions.committed();
         self.lost_inserts += std::mem::take(&mut self.replica.lost_inserts).len() as u64;
-        Ok(())
+        Ok(ended)
     }
 
     pub fn rollback(&mut self) -> Result<()> {

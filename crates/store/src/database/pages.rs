@@ -11,7 +11,7 @@ use super::Database;
 use crate::durable::{Admission, Checkpointer, Durability, Pages, Publication};
 use crate::{
     Arrived, Commit, Companions, DirectInstall, Error, Exposure, Frozen, PageSnapshot, Result,
-    pager, workspace,
+    ShownPages, pager, workspace,
 };
 
 impl Database {
@@ -25,6 +25,16 @@ impl Database {
     /// There may be only one at a time.
     pub fn keep_admission(&self) -> Result<Admission> {
         Ok(Admission::of(&self.live()?.fence)?)
+    }
+
+    /// A way for other threads to read the last commit's pages.
+    pub fn shown_pages(&self) -> Result<ShownPages> {
+        Ok(self.checkpoints()?.shown_pages())
+    }
+
+    /// The number that the open batch's commit will have, if it changes anything. Numbers wrap.
+    pub fn next_commit(&self) -> u32 {
+        self.direct.version().wrapping_add(1)
     }
 
     pub fn companions(&mut self) -> Result<Companions> {
@@ -205,7 +215,13 @@ impl Database {
         if keeps_schema { Ok(()) } else { self.reload_schema() }
     }
 
+    /// The live file, once all batches that have ended show.
     pub(super) fn live(&self) -> Result<&Checkpointer> {
+        self.checkpoints().and_then(|live| live.drain().map(|()| live))
+    }
+
+    /// The same at once.
+    pub(super) fn checkpoints(&self) -> Result<&Checkpointer> {
         self.checkpointer.as_ref().ok_or_else(|| Error::Storage("this is a scratch file".into()))
     }
 }

@@ -67,7 +67,7 @@ impl Database {
         elsewhere: impl FnOnce(&T) -> u64,
         work: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<Option<T>> {
-        let (steps, checksums) = (self.batch.len(), self.live()?.checksums());
+        let (steps, checksums) = (self.batch.len(), self.checkpoints()?.checksums());
         let frames = room / 2 / checksums.page_size().unwrap_or(1) as u64;
         checksums.frame_limit.store(frames.clamp(1, u32::MAX.into()) as u32, Relaxed);
         let outcome = work(self).and_then(|done| {
@@ -76,7 +76,7 @@ impl Database {
         // After a rollback to a savepoint, the commit still writes the pages that had changed.
         let is_taken_back = matches!(outcome, Err(Error::Client(_) | Error::Slow | Error::Blocked));
         let has_left_too_much = is_taken_back && !matches!(self.fits_in(room), Ok(true));
-        let checksums = self.live()?.checksums();
+        let checksums = self.checkpoints()?.checksums();
         checksums.frame_limit.store(0, Relaxed);
         let is_short = outcome.as_ref().map_or_else(Error::is_full_disk, Option::is_none);
         if !checksums.has_met_limit.swap(false, Relaxed) && !is_short && !has_left_too_much {
@@ -105,7 +105,7 @@ impl Database {
             return Ok(true);
         }
         self.direct.flush()?;
-        let checksums = self.live()?.checksums();
+        let checksums = self.checkpoints()?.checksums();
         let pages: u32 = self.conn.pragma_query_value(None, "page_count", |row| row.get(0))?;
         let len = u64::from(pages) * checksums.page_size().unwrap_or(0) as u64;
         let growth = len.saturating_sub(checksums.committed_bytes());

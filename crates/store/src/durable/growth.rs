@@ -16,23 +16,7 @@ pub(super) fn allocated(main: &Mapped) -> std::io::Result<u64> {
     Ok(main.file().metadata()?.blocks() * 512)
 }
 
-#[derive(Default)]
-pub(super) struct Growth {
-    /// The database's length after the last commit.
-    bytes: u64,
-}
-
-impl Growth {
-    /// If there is no room, the checkpoint will say so.
-    pub fn reserve(&mut self, main: &Mapped) {
-        let bytes = main.checksums().committed_bytes();
-        if std::mem::replace(&mut self.bytes, bytes) < bytes {
-            reserve(main, bytes);
-        }
-    }
-}
-
-/// Takes the room for a database of this length.
+/// Takes the room for a database of this length. If there is none, the checkpoint will say so.
 pub(super) fn reserve(main: &Mapped, bytes: u64) {
     // A checkpoint that ends by setting the file's length gives back what was held past it.
     if main.overwrites_in_place() && allocated(main).is_ok_and(|it| it < bytes + AHEAD_BYTES / 2) {

@@ -15,6 +15,7 @@ mod ahead;
 mod commit;
 mod companions;
 mod direct_install;
+mod drafts;
 mod fence;
 mod flush;
 mod frames;
@@ -37,9 +38,11 @@ mod repair;
 mod rescue;
 mod saved_checksums;
 pub(crate) mod second_names;
+mod shown;
 mod spare_pages;
 mod state;
 mod still;
+mod unshown;
 mod wal;
 mod without_wal;
 
@@ -60,8 +63,8 @@ pub use self::direct_install::DirectInstall;
 pub use self::fence::{Admission, disconnect_readers, has_lost_name};
 pub(crate) use self::fence::{Fence, set_lock};
 use self::frames::Frames;
+pub(crate) use self::frames::to_io;
 use self::gaps::Gaps;
-use self::growth::Growth;
 pub(crate) use self::hold::commit_nothing;
 pub(crate) use self::journal::if_there;
 use self::journal_writer::{JournalWriter, Outcome};
@@ -76,10 +79,13 @@ pub use self::remnants::Blanked;
 pub use self::repair::{PageScan, consolidate, is_hidden, repair, unseal};
 pub(crate) use self::repair::{Purpose, Repaired, lock_and_repair};
 pub use self::rescue::{Rescued, rescue};
+pub use self::shown::ShownPages;
 pub use self::spare_pages::replace_spare_pages;
 pub(crate) use self::state::ask_for;
 pub(crate) use self::still::Stills;
 pub use self::still::{Exposure, PageSnapshot};
+use self::unshown::Stage;
+pub(crate) use self::unshown::Unshown;
 pub(crate) use self::wal::{FRAME_HEADER, WAL_HEADER, beside};
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::Checksums;
@@ -136,8 +142,7 @@ pub(crate) struct Checkpointer {
     /// A direct install holds a clone, since its pages lie past the database's end.
     pub end_in_use: Arc<()>,
     main: Mapped,
-    /// The one ordinary connection that commits.
-    file: Arc<Mutex<Connection>>,
+    stage: Arc<Stage>,
     journal_writer: Arc<Mutex<JournalWriter>>,
     recorder: Arc<Mutex<Recorder>>,
     /// The number of a commit that the journal has.
@@ -147,7 +152,6 @@ pub(crate) struct Checkpointer {
     frames: Arc<AtomicU32>,
     frame_bytes: u64,
     gaps: Gaps,
-    growth: Growth,
     start_at: u32,
     start_over_at: Instant,
     passes: u32,
@@ -166,7 +170,8 @@ pub(crate) struct Checkpointer {
     syncs_commits: bool,
     /// [`second_names`] are to be guarded once the log has started over.
     is_guard_due: bool,
-    requests: Option<Sender<()>>,
+    /// Each names a batch that must show before the pass begins.
+    requests: Option<Sender<u64>>,
     copied: Receiver<Result<u32>>,
     thread: Option<JoinHandle<()>>,
 }
@@ -193,9 +198,20 @@ impl Checkpointer {
         let recorder = journal_writer.lock().recorder.clone();
         let journalled = journal_writer.lock().journalled.clone();
         let ((requests, asked), (answers, copied)) = (mpsc::channel(), mpsc::channel());
-        let shared = journal_writer.clone();
+        let (main, wal) = (Mapped::open(path)?, Mapped::open(&beside(path, "-wal"))?);
+        let stage = Arc::new(Stage {
+            main: main.clone(),
+            wal: wal.clone(),
+            file: Mutex::new(writer),
+            frames: frames.clone(),
+            queue: Default::default(),
+            is_closed: false.into(),
+        });
+        let (shared, its_stage) = (journal_writer.clone(), stage.clone());
+        let pass =
+            move |after| its_stage.queue.await_shown(after).and_then(|()| shared.lock().pass());
         let thread = std::thread::Builder::new().name("checkpoint".into()).spawn(move || {
-            while asked.recv().is_ok() && answers.send(shared.lock().pass()).is_ok() {}
+            while asked.recv().is_ok_and(|after| answers.send(pass(after)).is_ok()) {}
         })?;
         Ok(Self {
             stills,
@@ -203,16 +219,15 @@ impl Checkpointer {
             is_unchecked,
             is_recovered: false,
             end_in_use: Arc::default(),
-            main: Mapped::open(path)?,
-            file: Arc::new(Mutex::new(writer)),
+            main,
+            stage,
             journal_writer,
             recorder,
             journalled,
-            wal: Mapped::open(&beside(path, "-wal"))?,
+            wal,
             frames,
             frame_bytes: u64::from(page_size) + FRAME_HEADER as u64,
             gaps: Gaps::new(Drain::of(path)),
-            growth: Growth::default(),
             start_at: START_FRAMES,
             start_over_at: Instant::now(),
             passes: 0,
@@ -240,9 +255,16 @@ impl Checkpointer {
 
     /// What the writer's pager reads from, and commits to.
     pub fn base(&self) -> Frames {
-        let (files, size) =
-            ((self.main.clone(), self.wal.clone()), self.frame_bytes as usize - FRAME_HEADER);
-        Frames::new(files, self.file.clone(), self.frames.clone(), size)
+        Frames::new(self.stage.clone(), self.frame_bytes as usize - FRAME_HEADER)
+    }
+
+    pub fn shown_pages(&self) -> ShownPages {
+        ShownPages::new(&self.stage, self.frame_bytes as usize - FRAME_HEADER)
+    }
+
+    /// Waits until every batch that has ended shows.
+    pub fn drain(&self) -> Result<()> {
+        self.stage.queue.drain()
     }
 
     pub fn companions(&self, database: &Path) -> Companions {
@@ -257,6 +279,7 @@ impl Checkpointer {
 
     /// What has left the log is in the journals.
     pub fn make_durable(&self) -> Result<()> {
+        self.drain()?;
         Ok(self.wal.sync()?)
     }
 
@@ -284,7 +307,8 @@ impl Checkpointer {
 
     pub fn sync_commits(&mut self, syncs: bool) -> Result<()> {
         if self.syncs_commits != syncs {
-            self.file.lock().pragma_update(
+            self.drain()?;
+            self.stage.file.lock().pragma_update(
                 None,
                 "synchronous",
                 if syncs { "FULL" } else { "OFF" },
@@ -301,9 +325,10 @@ impl Checkpointer {
         if self.main.guard().is_live() || self.is_guard_due {
             return Ok(());
         }
+        self.drain()?;
         // A pass that is planned or under way stops short of this commit.
         commit_nothing(writer)?;
-        if !self.can_park() && self.finish(self.frames.load(Ordering::Relaxed))? {
+        if !self.can_park() && self.finish()? {
             commit_nothing(writer)?;
         }
         if !self.can_park() {
@@ -318,7 +343,7 @@ impl Checkpointer {
         }
         if !self.main.bytes(0, seal::HEADER_BYTES)?.is_some_and(seal::is_sealed) {
             // Only a sealed header can be guarded, and a checkpoint brings the first.
-            self.finish(self.frames.load(Ordering::Relaxed))?;
+            self.finish()?;
         }
         Ok(())
     }
@@ -349,11 +374,6 @@ impl Checkpointer {
         if was_hidden == is_hidden { Ok(()) } else { commit_nothing(writer) }
     }
 
-    /// Call it after each commit, before anyone is told of that.
-    pub fn reserve_growth(&mut self) {
-        self.growth.reserve(&self.main);
-    }
-
     /// The log has this many frames, after a commit of whole pages. Those may keep coming, so only the
     /// first puts off the end of a checkpoint, until the thread has copied it.
     pub fn on_raw_commit(&mut self, frames: u32) {
@@ -362,7 +382,7 @@ impl Checkpointer {
         }
         (self.last_copied, self.last_commit) = (None, frames..frames);
         self.expects_large_until = Instant::now() + NEXT_LARGE_WITHIN;
-        self.reserve_growth();
+        growth::reserve(&self.main, self.checksums().committed_bytes());
         self.frames.store(frames, Ordering::Relaxed);
     }
 
@@ -427,7 +447,7 @@ impl Checkpointer {
                 || frames.saturating_sub(copied) <= tail
                 || frames > self.start_at + SLACK_FRAMES && self.passes >= self.least_passes
             {
-                return self.finish(frames).map(drop);
+                return self.finish().map(drop);
             }
         } else if frames < self.start_at && !self.gaps.is_open() {
             if frames < self.start_at - START_FRAMES {
@@ -437,12 +457,16 @@ impl Checkpointer {
             return Ok(());
         }
         self.journal_writer.lock().plan_pass()?;
-        if self.main.guard().is_live() {
-            // The pass then cannot reach the log's end.
-            commit_nothing(writer)?;
+        // A later commit keeps the pass from reaching the log's end.
+        let later = self.stage.queue.next_unseen();
+        if later.is_none() {
+            self.drain()?;
+            if self.main.guard().is_live() {
+                commit_nothing(writer)?;
+            }
         }
         self.passes += 1;
-        self.running = self.requests.as_ref().is_some_and(|requests| requests.send(()).is_ok());
+        self.running = self.requests.as_ref().is_some_and(|it| it.send(later.unwrap_or(0)).is_ok());
         Ok(())
     }
 
@@ -472,6 +496,10 @@ impl Checkpointer {
         if self.needed_wal() > KEPT_WAL_BYTES {
             self.is_wal_long = true;
         } else if self.is_wal_long {
+            self.drain()?;
+            if self.needed_wal() > KEPT_WAL_BYTES {
+                return Ok(());
+            }
             let len = self.wal.file().metadata()?.len();
             self.is_wal_long = len > KEPT_WAL_BYTES;
             if self.is_wal_long {
@@ -483,7 +511,9 @@ impl Checkpointer {
     }
 
     /// Says whether the log will start over.
-    fn finish(&mut self, frames: u32) -> Result<bool> {
+    fn finish(&mut self) -> Result<bool> {
+        self.drain()?;
+        let frames = self.frames.load(Ordering::Relaxed);
         (self.passes, self.least_passes, self.last_copied) = (0, 0, None);
         let began = Instant::now();
         let Outcome { held, copied, .. } =
@@ -540,14 +570,13 @@ impl Checkpointer {
 
     /// Empties the log's file now, and says whether reads let it.
     pub fn cut_wal(&mut self) -> Result<bool> {
-        let frames = self.frames.load(Ordering::Relaxed);
         if self.checksums().ahead.is_taken()
             || self.gaps.is_waiting(self.wal_bytes())
-            || !self.finish(frames)?
+            || !self.finish()?
         {
             return Ok(false);
         }
-        let writer = self.file.lock();
+        let writer = self.stage.file.lock();
         self.parking(&writer).start_over_or_unpark()?;
         commit_nothing(&writer)?;
         let len = WAL_HEADER as u64 + self.wal_bytes();
@@ -563,7 +592,7 @@ impl Checkpointer {
         if self.held_since.is_none() || self.gaps.is_open() {
             Ok(())
         } else if frames < self.held_at + START_FRAMES && !self.running {
-            self.finish(frames).map(drop)
+            self.finish().map(drop)
         } else {
             self.start_at = frames.max(START_FRAMES);
             self.tend(writer)
@@ -577,6 +606,9 @@ impl Checkpointer {
 
     /// Stops, and leaves the file as any SQLite would: synced, and with no journal or fence.
     pub fn close(mut self) -> Result<()> {
+        // A batch that was discarded leaves nothing to close.
+        let _ = self.drain();
+        self.stage.is_closed.store(true, Ordering::SeqCst);
         self.end_publication();
         self.requests = None;
         self.thread.take().map(JoinHandle::join);
@@ -585,13 +617,13 @@ impl Checkpointer {
             return Ok(self.fence.disconnect_readers()?);
         }
         self.main.record_commits_with(None);
-        self.parking(&self.file.lock()).unpark()?;
+        self.parking(&self.stage.file.lock()).unpark()?;
         self.recorder.lock().close()?;
         // Its reads would be in the way.
         drop(self.journal_writer);
         self.main.guard().on_close();
         self.fence.lower()?;
-        crate::file::empty_wal(&self.file.lock())?;
+        crate::file::empty_wal(&self.stage.file.lock())?;
         Ok(self.fence.keep_wal()?)
     }
 }

@@ -50,9 +50,9 @@ pub(crate) struct Notes {
 
 impl Notes {
     /// Takes those of a commit whose first frame is `start`.
-    pub(super) fn add(&mut self, start: u32, notes: &[Note]) {
+    pub(super) fn add(&mut self, start: u32, notes: impl Iterator<Item = Note>) {
         let room = MOST_NOTES.saturating_sub(self.frames.len());
-        self.frames.extend((start..).zip(notes.iter().copied()).take(room));
+        self.frames.extend((start..).zip(notes).take(room));
     }
 
     /// Removes those of the frames before `end`.

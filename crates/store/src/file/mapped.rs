@@ -15,7 +15,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use memmap2::{MmapOptions, MmapRaw};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::durable::Recorder;
 use crate::durable::second_names::Guard;
@@ -35,6 +35,8 @@ struct Shared {
     start: AtomicPtr<u8>,
     /// The file and the map at `start` are at least this long.
     len: AtomicUsize,
+    /// Locked to cut the file, and read-locked by those who read it without SQLite's locks.
+    cutting: RwLock<()>,
     /// Only then is the map writable.
     overwrites_in_place: bool,
     is_wal: bool,
@@ -80,6 +82,7 @@ impl Mapped {
             maps: Mutex::default(),
             start: AtomicPtr::default(),
             len: AtomicUsize::new(0),
+            cutting: RwLock::default(),
             overwrites_in_place,
             is_wal: path.as_os_str().as_encoded_bytes().ends_with(b"-wal"),
             sync_failed: AtomicBool::new(false),
@@ -159,6 +162,12 @@ impl Mapped {
         }))
     }
 
+    /// Copies bytes that may be changing, and says whether it could. It waits for nothing.
+    pub fn copy(&self, offset: usize, out: &mut [u8]) -> bool {
+        let Some(_uncut) = self.0.cutting.try_read() else { return false };
+        self.bytes(offset, out.len()).ok().flatten().map(|it| out.copy_from_slice(it)).is_some()
+    }
+
     /// Where bytes that the file already has can be replaced with no system call, if they can. Only
     /// the holder of SQLite's write lock may use it in a log, and only a checkpoint in a database.
     pub fn place(&self, offset: usize, len: usize) -> Option<*mut u8> {
@@ -198,7 +207,7 @@ impl Mapped {
     /// Wraps anything that may shorten the file to `len`, since touching a map past its end is
     /// fatal. Readers of what stays do not wait for it.
     pub fn shrink<T>(&self, len: usize, truncate: impl FnOnce() -> T) -> T {
-        let _measuring = self.0.maps.lock();
+        let _alone = (self.0.cutting.write(), self.0.maps.lock());
         self.0.len.fetch_min(len, Ordering::Release);
         truncate()
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use rusqlite::Connection;
 
 use super::journal::Journal;
-use super::{Kind, Pager, Shared, State};
+use super::{Pager, Shared, State};
 use crate::Result;
 use crate::file::virtual_file::{self, Event, Lent, VirtualFile};
 use crate::integrity::seal;
@@ -134,10 +134,9 @@ impl VirtualFile for File {
             return None;
         }
         pager.keep_small().ok()?;
-        let place = pager.place((at / len as u64) as u32 + 1).ok()?;
+        let bytes = pager.desk.lent(&*pager.base, (at / len as u64) as u32 + 1).ok()??;
         // SAFETY: the base keeps the page until the batch ends, which is after SQLite's transaction.
-        (place.kind == Kind::Lent)
-            .then(|| unsafe { Lent::new(std::slice::from_raw_parts(place.bytes, len)) })
+        Some(unsafe { Lent::new(bytes) })
     }
 
     fn on(&mut self, event: Event) -> io::Result<()> {

@@ -10,6 +10,7 @@ use meshrow_core::threshold::{self, Threshold};
 use meshrow_pages::{Editor, Indexes, Outcome, Sorting, Table, ValueRef};
 use rusqlite::Connection;
 
+use crate::durable::Unshown;
 use crate::pager::{self, Joint, Pager, failure};
 use crate::rows::prepared::Prepared;
 use crate::{Error, Result, file};
@@ -356,6 +357,11 @@ impl Direct {
         state.end_sql().map(|()| Some(pager.lock().schema_changes()))
     }
 
+    /// The number of the last commit, whether or not it shows yet.
+    pub fn version(&self) -> u32 {
+        self.0.lock().pager.as_ref().map_or(0, |it| it.lock().version())
+    }
+
     /// The changed pages that are in memory, besides SQLite's.
     pub fn unflushed_bytes(&self) -> u64 {
         self.0.lock().pager.as_ref().map_or(0, |it| it.lock().unflushed_bytes())
@@ -368,10 +374,11 @@ impl Direct {
         state.end_sql().and_then(|()| pager.lock().flush().map_err(failure))
     }
 
-    pub fn commit(&self) -> Result<()> {
+    /// Gives what is left to do before other connections see the batch.
+    pub fn end(&self) -> Result<Option<Unshown>> {
         let state = &mut *self.0.lock();
         state.end_sql()?;
-        state.pager.as_ref().map_or(Ok(()), |it| it.lock().commit().map_err(failure))
+        state.pager.as_ref().map_or(Ok(None), |it| it.lock().end().map_err(failure))
     }
 
     /// Says whether that took back a change of the schema without SQLite's knowledge.

@@ -12,6 +12,7 @@ mod merge;
 mod misfits;
 mod node;
 mod old_answers;
+mod overlap;
 mod pages;
 mod parking;
 mod passing;

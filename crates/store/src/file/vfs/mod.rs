@@ -266,6 +266,9 @@ unsafe extern "C" fn control(file: *mut sqlite3_file, op: c_int, argument: *mut 
             state(file).in_checkpoint = op == ffi::SQLITE_FCNTL_CKPT_START;
             state(file).is_before_first_write = state(file).in_checkpoint;
             state(file).copying = None;
+            if state(file).in_checkpoint {
+                state(file).main.checksums().before_overwriting();
+            }
         }
         real!(state(file), xFileControl(file, op, argument))
     }

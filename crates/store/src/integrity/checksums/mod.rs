@@ -6,8 +6,8 @@
 mod table;
 
 use std::io;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, fence};
 
 pub(crate) use meshrow_pages::LOCK_BYTE;
 use parking_lot::Mutex;
@@ -91,13 +91,18 @@ pub(crate) struct Checksums {
     count: AtomicU32,
     /// The number of the last commit that the log's index is known to have.
     shown: AtomicU32,
+    last_shown: Mutex<Shown>,
+    /// Counts the times that versions of pages have begun to be overwritten.
+    era: AtomicU32,
     commits: Mutex<Commits>,
     damaged: AtomicBool,
     /// Whether seals keep other programs from reading.
     pub is_hidden: AtomicBool,
     pub guard: Guard,
     pub ahead: Ahead,
-    /// The open transaction may write only this many frames, unless it is zero.
+    /// The frames that the writer's open batch has taken.
+    open_frames: AtomicU32,
+    /// That batch may take only this many, unless it is zero.
     pub frame_limit: AtomicU32,
     /// Whether that has failed a write.
     pub has_met_limit: AtomicBool,
@@ -122,6 +127,16 @@ struct Commits {
     in_doubt: bool,
 }
 
+/// A commit that shows.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Shown {
+    pub commit: u32,
+    /// The log's frames after it, and the database's pages.
+    pub frames: u32,
+    pub len: u32,
+    era: u32,
+}
+
 /// The checksums of a file that was found whole. Both lists of pages are by page number.
 pub(crate) struct Found<'a> {
     pub page_size: usize,
@@ -138,6 +153,7 @@ impl Checksums {
     /// Checks every read from now on.
     pub fn start(&self, found: &Found<'_>) {
         let Found { page_size, in_file, latest, frames, pages, len, commits } = *found;
+        self.before_overwriting();
         for (table, list) in [(&self.frames, frames), (&self.page_in, pages)] {
             (0..).zip(list).for_each(|(frame, number)| table.set(frame, *number));
         }
@@ -229,14 +245,24 @@ impl Checksums {
         self.commits.lock().last_change
     }
 
-    /// What the open transaction has written to the log, or else the last that was rolled back.
+    /// What the writer's open batch has written to the log.
     pub fn uncommitted_bytes(&self) -> u64 {
-        (self.commits.lock().uncommitted.len() * self.page_size.load(Relaxed)) as u64
+        u64::from(self.open_frames.load(Relaxed)) * self.page_size.load(Relaxed) as u64
     }
 
-    /// The open transaction has been rolled back.
+    /// That batch is about to have this many frames, unless its limit forbids.
+    pub fn open_frames_up_to(&self, count: u32) -> io::Result<()> {
+        if (1..count).contains(&self.frame_limit.load(Relaxed)) {
+            self.has_met_limit.store(true, Relaxed);
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.open_frames.store(count, Relaxed);
+        Ok(())
+    }
+
+    /// That batch has ended, or has been rolled back.
     pub fn on_rollback(&self) {
-        self.commits.lock().uncommitted.clear();
+        self.open_frames.store(0, Relaxed);
     }
 
     pub fn staged_page_size(&self) -> Option<usize> {
@@ -266,7 +292,40 @@ impl Checksums {
 
     /// The commit that was sealed last has reached the log's index.
     pub fn on_shown(&self) {
-        self.shown.store(self.count.load(Acquire), Release);
+        let (commit, (frames, len)) = (self.count.load(Acquire), self.committed());
+        self.shown.store(commit, Release);
+        *self.last_shown.lock() = Shown { commit, frames, len, era: 0 };
+    }
+
+    pub fn shown(&self) -> Shown {
+        let shown = self.last_shown.lock();
+        Shown { era: self.era.load(SeqCst), ..*shown }
+    }
+
+    /// Call it before a checkpoint writes a page. That must go no further than the commit which shows.
+    pub fn before_overwriting(&self) {
+        self.era.fetch_add(1, SeqCst);
+    }
+
+    /// Whether all that has been read of this commit so far was its own.
+    pub fn still_has(&self, shown: Shown) -> bool {
+        fence(Acquire);
+        self.era.load(SeqCst) == shown.era
+    }
+
+    /// Like [`last_committed`](Self::last_committed), for any thread and any commit that it
+    /// [still has](Self::still_has).
+    pub fn as_shown(&self, page: u32, frames: u32) -> (Checksum, Option<u32>) {
+        let Page { last_frame, in_file, .. } = self.pages.at(page);
+        let earlier = |&frame: &u32| Some(self.earlier_frame.get(frame)).filter(|it| *it < frame);
+        let frame = std::iter::successors(Some(last_frame.get()), earlier).find(|it| *it < frames);
+        let frame = frame.filter(|it| self.page_in.get(*it) == page);
+        (frame.map_or_else(|| in_file.get(), |it| self.frames.get(it)), frame)
+    }
+
+    /// Like [`has_changed`](Self::has_changed), while a commit may be under way.
+    pub fn may_have_changed(&self, page: u32, since: u32) -> bool {
+        self.pages.at(page).changed_in.get().wrapping_sub(since).cast_signed() > 0
     }
 
     /// Call it as a read takes its lock. The read then sees at least this commit.
@@ -402,6 +461,10 @@ impl Checksums {
     /// The log starts over.
     pub fn on_wal_header(&self) {
         *self.notes.lock() = Notes::default();
+        let mut shown = self.last_shown.lock();
+        self.before_overwriting();
+        shown.frames = 0;
+        drop(shown);
         let mut commits = self.commits.lock();
         commits.frames = 0;
         commits.uncommitted.clear();
@@ -438,10 +501,6 @@ impl Checksums {
     pub fn on_frame_header(&self, frame: u32, page: u32, len: u32) -> io::Result<()> {
         let mut commits = self.commits.lock();
         let Some(at) = frame.checked_sub(commits.frames) else { return Ok(()) };
-        if (1..=at).contains(&self.frame_limit.load(Relaxed)) {
-            self.has_met_limit.store(true, Relaxed);
-            return Err(io::ErrorKind::StorageFull.into());
-        }
         // `len` is more than the seal covers if the file was found longer than its database.
         let ends_commit = len > 0;
         if commits.in_doubt != ends_commit || (page == 1) != ends_commit {
@@ -470,10 +529,31 @@ impl Checksums {
 
     /// Seals the first page, which is about to end a commit as this frame.
     pub fn seal(&self, frame: u32, first: &mut [u8]) -> io::Result<()> {
-        let (commits, size, len) = (&mut *self.commits.lock(), first.len(), seal::pages(first));
+        let commits = &mut *self.commits.lock();
         let changed = frame.checked_sub(commits.frames).filter(|_| !commits.in_doubt);
         commits.in_doubt = true;
-        let changed = changed.and_then(|count| commits.uncommitted.get(..count as usize));
+        let uncommitted = std::mem::take(&mut commits.uncommitted);
+        let changed = changed.and_then(|count| uncommitted.get(..count as usize));
+        self.seal_after(commits, changed.ok_or_else(cannot_seal)?, first);
+        Ok(())
+    }
+
+    /// Notes a whole commit at once, which has these pages from the frame `start` on, and seals the first
+    /// page that ends it.
+    pub fn commit(&self, start: u32, pages: &[u32], first: &mut [u8]) -> io::Result<()> {
+        let commits = &mut *self.commits.lock();
+        if commits.in_doubt || commits.frames != start {
+            return Err(cannot_seal());
+        }
+        self.seal_after(commits, pages, first);
+        commits.frames += pages.len() as u32 + 1;
+        commits.uncommitted.clear();
+        Ok(())
+    }
+
+    fn seal_after(&self, commits: &mut Commits, changed: &[u32], first: &mut [u8]) {
+        let (size, len) = (first.len(), seal::pages(first));
+        let frame = commits.frames + changed.len() as u32;
         let share = |page| share(page, self.pages.at(page).latest.get(), size);
         let (mut total, count) = (commits.total, self.count.load(Acquire).wrapping_add(1));
         let commit = |frame, page| {
@@ -487,7 +567,6 @@ impl Checksums {
             latest.set(self.frames.get(frame));
             self.page_in.set(frame, page);
         };
-        let changed = changed.ok_or_else(cannot_seal)?;
         for (at, (frame, &page)) in (commits.frames..).zip(changed).enumerate() {
             changed.get(at + 8).inspect(|page| self.prefetch(**page));
             let old = share(page);
@@ -511,7 +590,6 @@ impl Checksums {
         self.on_frame(frame, first);
         commit(frame, 1);
         self.count.store(count, Release);
-        Ok(())
     }
 }
 

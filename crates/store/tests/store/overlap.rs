@@ -1,0 +1,166 @@
+//! Batches that have ended and do not show yet, and threads that read the pages which do.
+
+use std::collections::VecDeque;
+use std::io::ErrorKind;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::mpsc;
+use std::thread;
+
+use fastrand::Rng;
+use meshrow_pages::{Editor, Found, Table, ValueRef};
+use meshrow_store::{Ended, Limits};
+use rusqlite::{Connection, OpenFlags};
+
+use crate::node::{Node, fleet, seeds, statements, unguarded_fleet};
+use crate::power::{T, after_cut, churn, contents, image, journals, reopen, write_back};
+
+/// Changes about a hundred pages in a batch that does not show.
+fn end_batch(node: &mut Node, rng: &mut Rng, time: u64) -> Ended {
+    let keys = Vec::from_iter((0..40).map(|_| format!("({})", rng.u32(..3000)))).join(",");
+    let insert = format!(
+        "REPLACE INTO t SELECT column1, random(), randomblob(abs(random() % 3000)) FROM (VALUES {keys})"
+    );
+    let (stamp, limits) = (node.stamp(time), Limits::default());
+    node.db.begin().unwrap();
+    node.db.run_local(&statements(&[&insert]), stamp, &limits).unwrap();
+    // This one rolls the whole batch back, which is then done again over those that wait.
+    let failing = statements(&["INSERT OR ROLLBACK INTO t SELECT k, 0, 0 FROM t"]);
+    assert!(rng.bool() || node.db.run_local(&failing, stamp, &limits).is_err());
+    node.db.end().unwrap()
+}
+
+#[test]
+fn neither_a_reader_nor_a_crash_nor_a_power_cut_finds_a_batch_before_it_is_shown() {
+    for seed in seeds(0..2) {
+        let (rng, [mut node]) = (&mut Rng::with_seed(seed), fleet(T));
+        let dir = &node.path().with_file_name("");
+        (1..20).for_each(|time| churn(&mut node, rng, time));
+        node.reopen();
+        node.db.admit_readers().and_then(|()| node.db.make_durable()).unwrap();
+        let reader = Connection::open_with_flags(node.path(), OpenFlags::SQLITE_OPEN_READ_ONLY);
+        let (reader, mut history) = (reader.unwrap(), vec![contents(node.db.connection())]);
+        let (mut waiting, mut shown) = (VecDeque::<Ended>::new(), 0);
+        // Reading the files in this process would drop its locks.
+        let copy = || {
+            let to = tempfile::tempdir().unwrap();
+            let files = crate::power::UNSYNCED.map(|name| dir.join(name));
+            assert!(
+                std::process::Command::new("cp")
+                    .args(files)
+                    .arg(to.path())
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+            image(to.path())
+        };
+        let mut disk = copy();
+        for time in 20..45 {
+            waiting.push_back(end_batch(&mut node, rng, time));
+            history.push(contents(node.db.connection()));
+            for ended in waiting.drain(..rng.usize(..=waiting.len())) {
+                ended.show().unwrap();
+                shown += 1;
+            }
+            assert_eq!(contents(&reader), history[shown]);
+            let (numbers, cache) = (journals(dir), copy());
+            let crash = after_cut(dir, &numbers, &cache).unwrap();
+            assert_eq!(reopen(crash.path(), rng, &history), shown);
+            write_back(rng, &mut disk, &cache);
+            assert!(
+                reopen(after_cut(dir, &numbers, &disk).unwrap().path(), rng, &history) <= shown
+            );
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_is_dropped_takes_all_later_ones_with_it() {
+    let (rng, [mut node]) = (&mut Rng::with_seed(0), fleet(T));
+    let first = end_batch(&mut node, rng, 1);
+    let kept = contents(node.db.connection());
+    let [second, third] = [2, 3].map(|time| end_batch(&mut node, rng, time));
+    node.db.begin().and_then(|()| node.db.put_meta("open", b"1")).unwrap();
+    first.show().unwrap();
+    drop(second);
+    assert!(third.show().is_err() && node.db.commit().is_err());
+    assert!(node.db.rollback().and_then(|()| node.db.begin()).is_err());
+    node.reopen();
+    assert_eq!((contents(node.db.connection()), node.db.meta("open").unwrap()), (kept, None));
+}
+
+#[test]
+fn readers_see_whole_commits_while_another_thread_shows_them_and_the_wal_starts_over() {
+    const ROWS: i64 = 400;
+    const DDL: &str = "CREATE TABLE t (k INTEGER PRIMARY KEY, n, pad)";
+    for [mut node] in [fleet(DDL), unguarded_fleet(DDL)] {
+        let fill = format!(
+            "WITH n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {ROWS})
+             INSERT INTO t SELECT i, 0, zeroblob(400) FROM n"
+        );
+        node.write(1, &[&fill]);
+        node.db.limit_files(2 << 20);
+        let (path, table) = (node.path(), Table::load(node.db.connection(), "t").unwrap());
+        let (mut pages, is_done) = (node.db.shown_pages().unwrap(), &AtomicBool::new(false));
+        let (reads, mut restarts) = (&AtomicU32::new(0), 0);
+        thread::scope(|scope| {
+            let (ended, to_show) = mpsc::sync_channel::<Ended>(2);
+            scope.spawn(move || {
+                to_show.into_iter().for_each(|it| it.show().unwrap());
+                is_done.store(true, SeqCst);
+            });
+            scope.spawn(move || {
+                let conn = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY);
+                let (conn, mut last) = (conn.unwrap(), 0);
+                while !is_done.load(SeqCst) {
+                    let sql = "SELECT min(n), max(n) FROM t";
+                    let (least, most): (i64, i64) =
+                        conn.query_row(sql, [], |it| it.try_into()).unwrap();
+                    assert!(least == most && std::mem::replace(&mut last, most) <= most);
+                }
+            });
+            scope.spawn(move || {
+                let (mut editor, mut last) = (Editor::default(), (0, 0));
+                while !is_done.load(SeqCst) {
+                    let commit = pages.renew().unwrap();
+                    let mut get =
+                        |key| match editor.get(&mut pages, &table, [ValueRef::Integer(key)]) {
+                            Ok(Found::Row(row)) => row.get(1)?.as_i64().ok(),
+                            Err(meshrow_pages::Error::Io(it))
+                                if it.kind() == ErrorKind::Interrupted =>
+                            {
+                                None
+                            }
+                            _ => panic!("row {key} is gone"),
+                        };
+                    let found = Vec::from_iter((1..=ROWS).map_while(&mut get));
+                    assert!(found.iter().all(|it| *it == found[0]), "{found:?}");
+                    if found.len() == ROWS as usize {
+                        assert!(last.1 <= found[0] && (last.0 != commit || last.1 == found[0]));
+                        last = (commit, found[0]);
+                        reads.fetch_add(1, SeqCst);
+                    }
+                }
+            });
+            let (update, mut time) = (statements(&["UPDATE t SET n = n + 1"]), 1);
+            while restarts < 4 || reads.load(SeqCst) < 50 {
+                time += 1;
+                let (stamp, before) = (node.stamp(time), node.db.usage().unwrap().wal);
+                node.db.begin().unwrap();
+                restarts += u32::from(node.db.usage().unwrap().wal < before);
+                node.db.run_local(&update, stamp, &Limits::default()).unwrap();
+                ended.send(node.db.end().unwrap()).unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn shown_pages_end_with_their_file() {
+    let [mut node] = fleet(T);
+    let (mut pages, next) = (node.db.shown_pages().unwrap(), node.db.next_commit());
+    node.write(1, &["INSERT INTO t VALUES (1, 1, 1)"]);
+    assert_eq!(pages.renew(), Some(next));
+    node.reopen();
+    assert!(meshrow_pages::Pages::read(&mut pages, 2).is_err() && pages.renew().is_none());
+}

@@ -361,7 +361,7 @@ fn seconds(text: &str) -> Result<f64> {
     number(text.strip_suffix('s').unwrap_or(text), LONGEST_SECS)
 }
 
-fn rate(text: &str) -> Result<f64> {
+pub(crate) fn rate(text: &str) -> Result<f64> {
     number(text, HIGHEST_RATE)
 }
 

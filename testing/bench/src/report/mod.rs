@@ -26,7 +26,7 @@
 //! - `.resources`: `cpu_us_per_row`, `cpu_cores` (unobserved nodes, if any),
 //!   `observed_cpu_us_per_row`, `cpu_us_per_read`, `memory_mb`, `peer_bytes_in_per_row`,
 //!   `peer_mbit_out`, `peer_frames_out_per_sec`, `disk_bytes_per_row`, `share_through_sql`,
-//!   `file_mb`: S; `driver_cpu_cores`.
+//!   `file_mb`: S; `driver_cpu_cores`; `first_node`: `{cpu_us_per_row, disk_bytes_per_row}`.
 //! - `.catch_up`: `away`, `gap_secs`; `away_secs`, `home_secs` (until caught up), `away_memory_mb`,
 //!   `home_memory_mb`: S; `under_load`; `snapshots_made`, `snapshots_installed`, `snapshot_mb`;
 //!   `usual` and `during`: `{lag_ms, above_floor_ms, read_ms}` among the nodes that stayed;

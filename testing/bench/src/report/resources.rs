@@ -28,6 +28,14 @@ pub(crate) struct Resources {
     pub share_through_sql: Option<Spread>,
     pub file_mb: Option<Spread>,
     pub driver_cpu_cores: Option<f32>,
+    /// For a run in which the first node has a part of its own.
+    pub first_node: Costs,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Costs {
+    cpu_us_per_row: Option<f32>,
+    disk_bytes_per_row: Option<f32>,
 }
 
 impl Resources {
@@ -60,7 +68,13 @@ impl Resources {
             Some(samples.map(|counters| counters.rss_anon_bytes).max()? as f64 / 1e6)
         };
         let cpu: fn(Counters) -> u64 = |counters| counters.cpu_micros;
+        let of_first =
+            |counter| growth(first.nodes[0], last.nodes[0], counter).map(|it| (it / rows) as f32);
         Some(Self {
+            first_node: Costs {
+                cpu_us_per_row: of_first(cpu),
+                disk_bytes_per_row: of_first(|c| c.disk_write_bytes),
+            },
             cpu_us_per_row: each(&quiet, cpu, rows),
             observed_cpu_us_per_row: each(&run.observers, cpu, rows),
             cpu_us_per_read: each(readers, cpu, reads as f64 / readers.len() as f64),

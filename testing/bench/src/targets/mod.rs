@@ -24,9 +24,12 @@ pub struct Targets {
     /// Use little data and short runs. That shows a change, but not whether a target is met
     #[arg(long)]
     short: bool,
-    /// Only these rows or groups, such as calm,rate.wide
+    /// Only these rows or groups, such as calm,rate.own,rate.wide.4
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     only: Vec<String>,
+    /// Try only this many rows a second, where a row would search for the highest rate
+    #[arg(long, value_name = "RATE", value_parser = crate::options::rate)]
+    at: Option<f64>,
     /// Print the rows and their targets, and measure nothing
     #[arg(long)]
     list: bool,
@@ -107,7 +110,7 @@ impl Targets {
     }
 
     fn is_standard(&self) -> bool {
-        !self.short && self.flags.is_empty()
+        !self.short && self.at.is_none() && self.flags.is_empty()
     }
 
     fn print(&self, lines: &[Line], out: &mut impl Write) -> Result<()> {

@@ -85,8 +85,9 @@ impl Plan {
     /// With the rows that these ids or groups name, or with all. The bad hour gets only their phases.
     pub fn of(only: &[String]) -> Result<Self> {
         let mut plan: Self = toml::from_str(include_str!("../../targets.toml"))?;
-        let names =
-            |name: &String, row: &Row| row.id == *name || row.id.split('.').next() == Some(name);
+        let names = |name: &String, row: &Row| {
+            row.id.strip_prefix(name).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+        };
         for name in only {
             ensure!(
                 plan.rows.iter().any(|row| names(name, row)),

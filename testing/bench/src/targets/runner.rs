@@ -1,10 +1,12 @@
 //! Carries out a target's run as a command of its own, which it prints so that it can be repeated.
 
+use std::fmt;
 use std::path::Path;
 use std::process::{Output, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::process::Command;
 
@@ -27,6 +29,26 @@ pub(super) struct Outcome {
 impl Outcome {
     pub fn none(why: impl Into<String>) -> Self {
         Self { figures: Value::Null, notes: vec![why.into()] }
+    }
+}
+
+/// One run of a search. The costs are those of a row on the first node.
+#[derive(Serialize)]
+struct Try {
+    rate: f64,
+    lag_ms: f64,
+    cpu_us: Option<f64>,
+    disk_bytes: Option<f64>,
+}
+
+impl fmt::Display for Try {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "at {} rows/s, p99 lag was {:.0} ms", self.rate, self.lag_ms)?;
+        let Some((cpu_us, disk_bytes)) = self.cpu_us.zip(self.disk_bytes) else { return Ok(()) };
+        write!(
+            f,
+            ", and a row cost n0 {cpu_us:.1} µs of CPU and {disk_bytes:.0} bytes of disk writes"
+        )
     }
 }
 
@@ -115,10 +137,13 @@ impl Runner<'_> {
     }
 
     async fn search(&self, recipe: &Recipe, flags: &[String], first: f64) -> Result<Outcome> {
-        let (mut search, mut tries, mut notes) = (Search::from(first), Vec::new(), Vec::new());
+        let mut search = Search::from(self.targets.at.unwrap_or(first));
+        let (mut tries, mut notes) = (Vec::new(), Vec::new());
         // Even the short form goes on until some rate has passed.
-        let most =
-            |search: &Search| TRIES[usize::from(self.targets.short && search.passed.is_some())];
+        let most = |search: &Search| match self.targets.at {
+            Some(_) => 1,
+            None => TRIES[usize::from(self.targets.short && search.passed.is_some())],
+        };
         while !search.is_over() && tries.len() < most(&search) {
             let rate = search.next;
             let tried = self.bench(recipe, &[flags, &[format!("--rate={rate}")]].concat()).await?;
@@ -127,20 +152,25 @@ impl Runner<'_> {
                 lag_ms,
                 tried.figures["lag"]["seconds"].as_array().map_or(0, Vec::len) as f64,
             );
-            tries.push(format!("{lag_ms:.0} ms at {rate}"));
+            let [cpu_us, disk_bytes] = ["cpu_us_per_row", "disk_bytes_per_row"]
+                .map(|name| pick(&tried.figures, &format!("resources/first_node/{name}")));
+            tries.push(Try { rate, lag_ms, cpu_us, disk_bytes });
             // What held back the lowest rate that failed is what bounds the figure.
             if search.failed.is_none_or(|failed| failed == rate) {
                 notes = tried.notes;
             }
         }
-        notes.push(format!("p99 lag was {}", tries.join(", ")));
+        notes.extend(tries.iter().map(Try::to_string));
         notes.extend(
             search
                 .failed
                 .is_none()
                 .then(|| "no rate failed, so the highest is above this one".into()),
         );
-        Ok(Outcome { figures: json!({ "rate": search.passed.unwrap_or(0.0) }), notes })
+        Ok(Outcome {
+            figures: json!({ "rate": search.passed.unwrap_or(0.0), "tries": tries }),
+            notes,
+        })
     }
 
     async fn against_postgres(&self, seconds: &[String]) -> Result<Outcome> {

@@ -69,4 +69,6 @@ The checker of promises also made its keys before it waited for a pause to end. 
 
 **Two machines under one name.** A node that is cut off sees the same whether or not another machine stands in for it. That other sees the same whether the first is cut off or destroyed. Each must take a fresh key in one of its two cases, so a key that reaches both runs twice. `known_issue_a_cut_off_node_runs_a_key_again_that_its_replacement_elsewhere_has_run` shows it.
 
-Two bugs are open: [a replay can repeat a key](bugs/replay_repeats_key_that_an_image_ran_again.md), and so can [0.5.0 on a new disk](bugs/previous_release_on_new_disk_runs_key_again.md).
+**Two nodes of 0.5.0.** An upgraded node [refuses 0.5.0 the snapshot for a new disk](bugs/previous_release_on_new_disk_runs_key_again.md). It cannot keep one node of 0.5.0 from giving another an incomplete list.
+
+[A replay could also repeat a key](bugs/replay_repeats_key_that_an_image_ran_again.md). Only force now replays a keyed write that an old image has lost.

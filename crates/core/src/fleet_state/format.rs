@@ -86,6 +86,7 @@ pub(super) struct DecreedSince6 {
 pub(super) struct HeldSince6 {
     pub replayed: super::replays::Replayed,
     pub renamed: super::key_memory::Renamed,
+    pub last_starts: super::key_memory::LastStarts,
     /// No bundle that is yet to come has missed a delete up to this time.
     pub sealed_for_bundles: crate::ids::Micros,
 }

@@ -178,6 +178,7 @@ impl FleetState {
             return;
         }
         self.keep_names_of_retired();
+        self.keep_last_starts(seal.point);
         self.keep_addresses_of_forced_out(seal.point);
         let decreed = &mut self.decreed;
         decreed.prune_point = decreed.prune_point.max(seal.point);
@@ -203,7 +204,7 @@ impl FleetState {
             self.forget_keys();
         }
         self.forget_departures();
-        self.forget_renamed();
+        self.forget_starts();
     }
 
     /// Whether a member was retired and a seal has since closed all its origins.

@@ -212,7 +212,7 @@ impl FleetState {
         self.keys.iter().for_each(|(member, named)| merged.note_key(*member, *named));
         self.notices.iter().for_each(|(member, notice)| merged.note_notice(*member, *notice));
         merged.merge_replayed(self);
-        merged.merge_renamed(self);
+        merged.merge_starts(self);
         merged.note_sealed_for_bundles(self.since_6.sealed_for_bundles);
         merged.forget_keys();
         merged

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::FleetState;
 use crate::control::Control;
-use crate::ids::{HlcTimestamp, MemberId, Micros, SECOND};
+use crate::ids::{Address, HlcTimestamp, MemberId, Micros, SECOND};
 use crate::txn::Txn;
 
 /// How long after its write a key that carries no time is sure not to run again.
@@ -26,6 +26,10 @@ const NEXT_START: Micros = Micros::MAX;
 
 /// When each member last gave a name up. It is kept for as long as a bare key of that time lasts.
 pub(super) type Renamed = BTreeMap<(MemberId, String), Micros>;
+
+/// When a member's disk last started, once a seal has dropped the member's record or forgotten its move.
+/// The default id stands for all the members that the fleet has forgotten.
+pub(super) type LastStarts = BTreeMap<MemberId, Micros>;
 
 /// The default is that of a disk whose replies, if it has any, prove nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,6 +209,46 @@ impl FleetState {
         all.filter(move |(_, its)| *its == name).map(|(id, _)| *id)
     }
 
+    /// Whether the node at this address is joining under a name that the fleet has never had.
+    pub fn is_first_of_its_name(&self, address: Address) -> bool {
+        let there = self.unretired().filter(|(_, it)| it.member_info.address == address);
+        there.max_by_key(|(_, it)| it.joined).is_some_and(|(id, member)| {
+            !self.has_history(id) && self.bearers(&member.member_info.name).all(|it| it == id)
+        })
+    }
+
+    /// A time after which no disk of this member has started, under its id or a successor's.
+    pub fn last_start_of(&self, member: MemberId) -> Micros {
+        let is_known = self.members.contains_key(&member) || self.is_retired(member);
+        let kept =
+            self.since_6.last_starts.get(&if is_known { member } else { MemberId::default() });
+        let is_its = |id: MemberId| id == member || self.ancestors(id).any(|it| it == member);
+        let recorded = self.members.iter().filter(|(id, _)| is_its(**id));
+        recorded
+            .filter_map(|(_, it)| Some(it.started?.time))
+            .chain(kept.copied())
+            .max()
+            .unwrap_or(0)
+    }
+
+    fn keep_last_start(&mut self, member: MemberId, time: Micros) {
+        if self.has_format_6() {
+            let kept = self.since_6.last_starts.entry(member).or_default();
+            *kept = time.max(*kept);
+        }
+    }
+
+    /// Call it before a seal at this `point` forgets the moves and the retired members. Every node that
+    /// applies it has the same runs up to there.
+    pub(super) fn keep_last_starts(&mut self, point: Micros) {
+        let mut starts = Vec::new();
+        for run in self.origins.values().filter(|it| it.started <= point) {
+            let retired = Some(run.member).filter(|it| self.is_retired(*it));
+            starts.extend(self.ancestors(run.member).chain(retired).map(|id| (id, run.started)));
+        }
+        starts.into_iter().for_each(|(id, time)| self.keep_last_start(id, time));
+    }
+
     /// Takes a member's `start` under this name, before its record does.
     pub(super) fn note_renamed(&mut self, id: MemberId, name: &str, start: HlcTimestamp) {
         let Some(member) = self.members.get(&id).filter(|_| self.has_format_6()) else { return };
@@ -220,12 +264,17 @@ impl FleetState {
         *kept = time.max(*kept);
     }
 
-    pub(super) fn merge_renamed(&mut self, other: &Self) {
+    pub(super) fn merge_starts(&mut self, other: &Self) {
+        other.since_6.last_starts.iter().for_each(|(id, time)| self.keep_last_start(*id, *time));
         other.since_6.renamed.iter().for_each(|(it, time)| self.keep_renamed(it.clone(), *time));
-        self.forget_renamed();
+        self.forget_starts();
     }
 
-    pub(super) fn forget_renamed(&mut self) {
+    pub(super) fn forget_starts(&mut self) {
+        for (id, time) in std::mem::take(&mut self.since_6.last_starts) {
+            let is_known = self.members.contains_key(&id) || self.is_retired(id);
+            self.keep_last_start(if is_known { id } else { MemberId::default() }, time);
+        }
         let oldest = self.prune_point().saturating_sub(BARE_KEY_LIFE);
         self.since_6.renamed.retain(|_, time| *time >= oldest);
     }

@@ -93,7 +93,7 @@ impl FleetState {
     }
 
     /// The members that this one's disk has been before, the latest first.
-    fn ancestors(&self, member: MemberId) -> impl Iterator<Item = MemberId> {
+    pub(super) fn ancestors(&self, member: MemberId) -> impl Iterator<Item = MemberId> {
         let first = self.moved_from(member);
         std::iter::successors(first, |it| self.moved_from(*it)).take(self.decreed.moves.len())
     }

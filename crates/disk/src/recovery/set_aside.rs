@@ -283,7 +283,7 @@ fn salvage_folder(dir: &Directory, folder: &Path, fleet: &FleetState) -> Result<
     // The log goes first, because it has whole transactions.
     let log = folder.join(LOG);
     if let (None, Some((_, descent))) = (newer, &forked) {
-        descent.keep_shared(dir, &live)?;
+        descent.keep_shared(dir, &live, fleet)?;
     }
     let basis = newer.or(forked.as_ref().map(|it| &it.0)).unwrap_or(&live);
     let is_log_whole = stranded::keep_from_log(dir, &log, basis, fleet);

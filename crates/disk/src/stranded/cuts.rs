@@ -30,7 +30,7 @@ pub fn judge(
         };
         records.retain(|record| is_own(record) && !fleet_state.contains(record.id));
         let basis = Basis::new((**replica.db.catalog()).clone(), fleet_state);
-        keep_logged(dir, &basis, records.iter().cloned().map(Ok), |_| true)?;
+        keep_logged(dir, (&basis, fleet_state), records.iter().cloned().map(Ok), |_| true)?;
         replica.begin()?;
         records.iter().try_for_each(|record| replica.save_note(&record.note))?;
         replica.commit()?;

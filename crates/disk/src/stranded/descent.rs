@@ -63,8 +63,13 @@ impl Descent {
     }
 
     /// Strands the transactions whose ids surely mean what they do in `live`, the fleet's basis.
-    pub fn keep_shared(&self, dir: &Directory, live: &Basis) -> Result<(), Error> {
-        keep_logged(dir, live, self.log.intact(), |txn| self.shared.contains(&txn.stamp()))
+    pub fn keep_shared(
+        &self,
+        dir: &Directory,
+        live: &Basis,
+        fleet: &FleetState,
+    ) -> Result<(), Error> {
+        keep_logged(dir, (live, fleet), self.log.intact(), |txn| self.shared.contains(&txn.stamp()))
             .map(drop)
     }
 }

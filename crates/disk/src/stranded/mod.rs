@@ -13,6 +13,7 @@ mod discard;
 mod earlier;
 pub mod given_up;
 mod replay;
+pub mod retries;
 mod rivals;
 pub mod salvaged;
 
@@ -101,6 +102,7 @@ fn open(path: &Path) -> Result<Connection, Error> {
     if !conn.column_exists(None, "effects", "crc").map_err(plain)? {
         conn.execute_batch("ALTER TABLE effects ADD COLUMN crc INTEGER").map_err(plain)?;
     }
+    conn.execute_batch(retries::SCHEMA).map_err(plain)?;
     bases::prepare(&mut conn).map_err(plain)?;
     Ok(conn)
 }
@@ -218,7 +220,7 @@ pub fn keep_from_replica(
     let basis = Basis::new(catalog, own);
     // The log may still have transactions that were stranded, and dealt with, the time before.
     let is_stranded = |txn: &Txn| own.contains(txn.id()) && !fleet.has_record_of(txn.stamp());
-    keep_logged(dir, &basis, log.intact(), is_stranded)?;
+    keep_logged(dir, (&basis, own), log.intact(), is_stranded)?;
     keep_from_file(dir, file, &basis, fleet)?;
     note_origins(dir, own, fleet)?;
     let Some(pruned) = set_aside::keep_if_pruned_apart(dir, (file, own), fleet)? else {
@@ -242,6 +244,9 @@ pub fn note_origins(dir: &Directory, own: &FleetState, fleet: &FleetState) -> Re
             txn.execute(sql, columns(HlcTimestamp { time: held.time, origin })).map_err(plain)?;
         }
     }
+    let mut findings = retries::Findings::default();
+    findings.note_runs(own);
+    findings.save(&txn).map_err(plain)?;
     let unlogged = own.replayed_beyond(fleet, &record::all_carried(&txn).map_err(plain)?);
     record::carry(&txn, HlcTimestamp::default(), &unlogged).map_err(plain)?;
     txn.commit().map_err(plain)
@@ -299,24 +304,26 @@ pub fn keep_from_log(
     let cut_off = cuts.iter().filter(|cut| cut.is_new()).flat_map(Cut::records).flatten();
     let records = log.reader().intact().chain(cut_off.map(Ok));
     let is_stranded = |txn: &Txn| !fleet.has_record_of(txn.stamp());
-    let is_read = keep_logged(dir, basis, records, is_stranded)?;
+    let is_read = keep_logged(dir, (basis, fleet), records, is_stranded)?;
     Stranded::note_seen(dir, (Some(log.reader()), None), fleet)?;
     Ok(is_read && findings.damage.is_empty() && cuts.is_empty())
 }
 
-/// Says whether every record could be read.
+/// Says whether every record could be read. The fleet state has the runs whose starts the log may lack.
 fn keep_logged(
     dir: &Directory,
-    basis: &Basis,
+    (basis, runs): (&Basis, &FleetState),
     records: impl Iterator<Item = Result<Record, meshrow_log::Error>>,
     is_stranded: impl Fn(&Txn) -> bool,
 ) -> Result<bool, Error> {
-    let (mut whole, mut replays) = (true, Vec::new());
+    let (mut whole, mut replays, mut findings) = (true, Vec::new(), retries::Findings::default());
+    findings.note_runs(runs);
     keep(dir, basis, true, |add| {
         for record in records {
             let txn = record.ok().and_then(|record| Txn::decode(record.payload).ok());
             whole &= txn.is_some();
             let Some(txn) = txn.filter(&is_stranded) else { continue };
+            findings.note_stranded(&txn);
             if !txn.rows().is_empty() && txn.replayed().next().is_some() {
                 replays.push((txn.stamp(), Vec::from_iter(txn.replayed())));
             }
@@ -332,6 +339,7 @@ fn keep_logged(
     for (replay, spans) in replays {
         record::carry(&txn, replay, &spans).map_err(plain)?;
     }
+    findings.save(&txn).map_err(plain)?;
     txn.commit().map_err(plain).map(|()| whole)
 }
 
@@ -426,7 +434,7 @@ impl<'a> Stranded<'a> {
                 let mut settle = txn.prepare_cached("REPLACE INTO settled VALUES (?, ?, ?)")?;
                 settle.execute((time, origin, fate == Fate::Discarded))?;
             }
-            for table in ["effects", "whole"] {
+            for table in ["effects", "whole", "keyless"] {
                 let sql = format!("DELETE FROM {table} WHERE time = ? AND origin = ?");
                 txn.prepare_cached(&sql)?.execute(columns(*stamp))?;
             }

@@ -25,6 +25,7 @@ use self::seen::Seen;
 use super::bases::{self, Bases};
 use super::basis::{Fitted, Fitter, Source};
 use super::earlier::before_renames;
+use super::retries::{MAY_BE_RETRIED, may_be_retried};
 use super::rivals::Rivals;
 use super::{Fate, LISTED, Stranded, columns, plain, stamp_of, stamps};
 use crate::writer::queue::{Terms, Work};
@@ -373,6 +374,11 @@ impl Stranded<'_> {
             }
             if fitter.fleet_state.is_discarded(stamp) && !fitter.force {
                 replay.misfit.get_or_insert(DISCARDED.into());
+            }
+            if !fitter.force
+                && may_be_retried(&self.conn, stamp, fitter.fleet_state).map_err(plain)?
+            {
+                replay.misfit.get_or_insert(MAY_BE_RETRIED.into());
             }
             for row in select.query_map(columns(stamp), |row| row.try_into()).map_err(plain)? {
                 let (bytes, sql, basis): (Vec<u8>, String, Option<i64>) = row.map_err(plain)?;

@@ -25,6 +25,7 @@ use crate::client::undo::OVERTAKEN;
 use crate::large::Link;
 use crate::large::own::Undated;
 use crate::large::peer::{self, Prepared};
+use crate::stranded::retries;
 use crate::threads::shared::Shared;
 use crate::writer::queue::{self, Reply, Terms, Work, Write};
 use crate::writer::replica::{Replica, carry_out, note_locks};
@@ -131,6 +132,9 @@ impl Storage for Batch<'_> {
         (self.found, self.has_recorded) = (None, true);
         if self.prepared.is_some() {
             note_locks(&mut self.replica.db, &self.replica.fleet_state, txn);
+        }
+        if txn.id().origin == self.origin {
+            retries::note_own_start(&self.shared.db_path, txn, &self.replica.fleet_state);
         }
         let note = self.witness.note_for(txn, self.replica, || self.shared.time_of_day())?;
         let note = note.unwrap_or_default();

@@ -525,7 +525,7 @@ fn a_backup_has_no_value_that_a_keyed_write_returned_and_its_node_runs_none_of_t
 }
 
 #[test]
-fn known_issue_a_replay_repeats_a_keyed_write_that_an_old_image_has_run_again() {
+fn no_replay_repeats_a_keyed_write_that_an_old_image_has_run_again() {
     let fleet = TestFleet::up(5, 1);
     let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
     let (mark, holder) = (mark_of(&node), fleet.n(3));
@@ -533,7 +533,10 @@ fn known_issue_a_replay_repeats_a_keyed_write_that_an_old_image_has_run_again() 
     take_image(&fleet, "n4", &image);
     fleet.partition("n3,n4").unwrap();
     let key = new_key();
-    holder.rows_after(&node.write_keyed(&key, "", ADD).token(), "SELECT 1");
+    node.write_keyed(&key, "", ADD).ok();
+    node.write(INSERT).ok();
+    holder.write_keyed(&new_key(), "", ADD).ok();
+    eventually("all three have reached the holder", || holder.count() == 3);
     fleet.kill("n3,n4").and_then(|_| fleet.heal()).unwrap();
     fs::remove_file(mark).and_then(|()| fs::remove_dir_all(&home)).unwrap();
     fs::rename(&image, &home).unwrap();
@@ -541,7 +544,12 @@ fn known_issue_a_replay_repeats_a_keyed_write_that_an_old_image_has_run_again() 
     eventually("n3 is retired", || fleet.n(0).post("/v1/members/n3/retire", "").status == 200);
     eventually("the key runs again", || node.write_keyed(&key, "", ADD).status == 200);
     fleet.start("n3").unwrap();
-    eventually("its first run is stranded", || holder.status()["stranded"] == 1);
-    eventually("it is replayed", || holder.post("/v1/stranded/replay", "").status == 200);
-    converges("both count", || node.count() == 2);
+    eventually("its first run is stranded", || holder.status()["stranded"] == 3);
+    let replay = || holder.post("/v1/stranded/replay", "");
+    eventually("the replay runs", || replay().status == 200);
+    // The write with no key is replayed, and so is the one of a node that was never rolled back.
+    converges("the key counts once", || node.count() == 3);
+    let skipped = replay().ok();
+    assert_eq!((&skipped["transactions"], &skipped["skipped"]), (&json!(0), &json!(1)));
+    assert!(skipped["reasons"][0]["reason"].as_str().unwrap().contains("a retry"), "{skipped}");
 }

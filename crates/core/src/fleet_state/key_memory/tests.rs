@@ -88,7 +88,7 @@ fn a_name_that_a_member_has_given_up_is_no_new_name() {
     let before = state.clone();
     start(&mut state, &mut first, (FIRST, "c"), NOW, true);
     let mut merged = before;
-    merged.merge_renamed(&state);
+    merged.merge_starts(&state);
     assert_eq!(merged.since_6, state.since_6);
     let mut memory = KeyMemory::default();
     start(&mut state, &mut memory, (MemberId(3), "b"), NOW + 1, false);
@@ -103,4 +103,31 @@ fn without_the_time_only_a_bare_key_runs_and_only_on_a_disk_that_has_lost_none()
     let mut memory = KeyMemory::default();
     start(&mut state, &mut memory, (MemberId(3), "b"), NOW, false);
     assert_eq!(memory.judge_timeless(None, &state), Err(Unjudged::Timeless));
+}
+
+#[test]
+fn the_fleet_knows_that_a_disk_has_restarted_even_once_it_has_forgotten_the_member() {
+    let (mut state, mut memory) = fleet();
+    start(&mut state, &mut memory, (FIRST, "b"), NOW, false);
+    let assert_known = |state: &FleetState| assert_eq!(state.last_start_of(FIRST), NOW);
+    assert_known(&state);
+    state.decreed.retired.insert(FIRST, 1);
+    state.keep_last_starts(NOW);
+    state.members.remove(&FIRST);
+    assert_known(&state);
+    state.decreed.retired.clear();
+    state.forget_starts();
+    assert_known(&state);
+    assert!(state.last_start_of(MemberId(1)) < NOW);
+}
+
+#[test]
+fn a_joiner_is_the_first_of_its_name_only_once_it_is_admitted_under_a_new_one() {
+    let (mut state, _) = fleet();
+    let is_first =
+        |state: &FleetState| ["b", "c"].map(|it| state.is_first_of_its_name(info(it).address));
+    assert_eq!(is_first(&state), [false, false]);
+    start_of(&mut state, MemberId(3), "b", NOW);
+    start_of(&mut state, MemberId(4), "c", NOW);
+    assert_eq!(is_first(&state), [false, true]);
 }

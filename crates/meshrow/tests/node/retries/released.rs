@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 
 use meshrow_client::new_key;
 
-use super::{ADD, STRICT};
+use super::{ADD, STRICT, assert_unjudged};
 use crate::damage::write_until_both_logs_are_cut;
-use crate::harness::{BINARY, TestFleet};
+use crate::harness::{BINARY, TestFleet, eventually};
 
 fn previous() -> PathBuf {
     fs::canonicalize(std::env::var("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set"))
@@ -47,7 +47,7 @@ fn an_upgraded_node_takes_new_keys_at_once_though_a_member_is_away() {
 
 #[test]
 #[ignore = "needs the previous release's program"]
-fn known_issue_a_new_disk_that_the_previous_release_fills_from_this_one_runs_a_key_again() {
+fn the_previous_release_gets_no_snapshot_for_a_new_disk_on_which_it_would_run_a_key_again() {
     let temp = tempfile::tempdir().unwrap();
     let program = temp.path().join("meshrow");
     let fleet = fleet_of_previous(&program, 3);
@@ -55,10 +55,20 @@ fn known_issue_a_new_disk_that_the_previous_release_fills_from_this_one_runs_a_k
     for name in ["n0", "n1"] {
         fleet.stop(name).and_then(|_| fleet.start(name)).unwrap();
     }
-    let first = fleet.n(2).write_keyed("own", STRICT, ADD).token();
+    fleet.n(2).write_keyed("own", STRICT, ADD).ok();
     write_until_both_logs_are_cut(&fleet, [0, 1]);
     install(&program, previous());
     fleet.wipe("n2").unwrap();
+    let has_refused = |name| {
+        let log = fs::read_to_string(fleet.node(name).unwrap().log).unwrap();
+        log.contains("Start it with this release")
+    };
+    eventually("both donors say why they refuse", || {
+        assert_ne!(fleet.n(2).write_keyed("own", "", ADD).status, 200);
+        ["n0", "n1"].into_iter().all(has_refused)
+    });
+    install(&program, BINARY);
+    fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
     fleet.n(2).await_health();
-    assert_ne!(fleet.n(2).write_keyed("own", "", ADD).token(), first);
+    assert_unjudged(&fleet.n(2), "own");
 }

@@ -49,6 +49,16 @@ pub enum Error {
     Storage(String),
 }
 
+impl Error {
+    /// The same failure of a running node's files, for a second thread.
+    pub(crate) fn again(&self) -> Self {
+        match self {
+            Self::Damaged(why) => Self::Damaged(why.clone()),
+            _ => Self::Storage(self.to_string()),
+        }
+    }
+}
+
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         Self::Storage(error.to_string())

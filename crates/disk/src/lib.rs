@@ -77,6 +77,8 @@ pub struct Options {
     pub transfer: Budget,
     /// The writer counts as stuck once one piece of its work has taken this long.
     pub stuck_after: Duration,
+    /// A batch that has taken this long is synced on another thread, even if no job waits.
+    pub overlap_after: Duration,
 }
 
 impl Default for Options {
@@ -90,6 +92,7 @@ impl Default for Options {
             history: meshrow_history::Bounds::default(),
             transfer: Budget::default(),
             stuck_after: Duration::from_secs(60),
+            overlap_after: Duration::from_millis(1),
         }
     }
 }
@@ -144,6 +147,8 @@ pub struct Stats {
     pub lost_inserts: u64,
     /// Row changes since the process started, peers' and local.
     pub rows_applied: u64,
+    /// Batches whose sync has overlapped the writer's later work.
+    pub overlapped: u64,
     pub db_bytes: u64,
     pub log_bytes: u64,
     /// Transactions waiting for the writer.

@@ -8,6 +8,7 @@ mod brake;
 mod cut;
 mod faults;
 mod files;
+mod flight;
 mod floor;
 mod format;
 mod index;
@@ -18,6 +19,7 @@ mod scan;
 mod segment;
 mod spare;
 mod stalls;
+mod tail;
 mod writer;
 
 use std::io;
@@ -28,11 +30,12 @@ use meshrow_core::ids::TxnId;
 pub use cut::Cut;
 pub use faults::Faults;
 pub use files::{OWNER, RESERVE, map, move_log, move_path, remove_log, replace_file, sync_dir};
+pub use flight::{Flight, Unsynced};
 pub use format::MAX_RECORD;
 pub use reader::{Pulled, Reader, Replay};
 pub use scan::Findings;
 pub use spare::put_back;
-pub use writer::{Log, Options};
+pub use writer::{Log, Names, Options};
 
 /// A count of bytes since the log was created. It never goes back, whatever is trimmed.
 pub type Position = u64;

@@ -1,10 +1,11 @@
+use std::collections::VecDeque;
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use meshrow_core::engine::Want;
 use meshrow_core::ids::{OriginId, TxnId};
-use meshrow_log::{Error, Findings, Log, Options, Record};
+use meshrow_log::{Error, Findings, Flight, Log, Options, Record};
 
 fn id(origin: u64, version: u64) -> TxnId {
     TxnId { origin: OriginId(origin), version }
@@ -410,5 +411,40 @@ fn a_segment_that_a_full_disk_left_empty_continues_the_log_and_gets_its_header()
         log.trim(sealed).unwrap();
         fs::remove_file(dir.path().join("synced")).unwrap();
         assert_eq!(contents(&reopen(dir.path()).0), [id(1, 2)]);
+    }
+}
+
+#[test]
+fn batches_that_another_thread_syncs_show_only_then_and_lie_where_they_were_said_to() {
+    for seed in meshrow_seeds::seeds(0..20) {
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(seed));
+        let mut log = Log::create(dir.path(), 7, small()).unwrap();
+        let (mut ids, mut flights, mut synced) = (Vec::new(), VecDeque::new(), 0);
+        for _ in 0..40 {
+            for _ in 0..rng.usize(..8) {
+                ids.push(id(1, ids.len() as u64 + 1));
+                let id = ids[ids.len() - 1];
+                log.append(id, &[&payload(id)], b"note").unwrap();
+            }
+            if flights.is_empty() && rng.bool() {
+                log.sync().unwrap();
+                synced = ids.len();
+            } else {
+                flights.push_back((log.hand_over(), ids.len(), log.end()));
+            }
+            while let Some(first) = flights.pop_front_if(|_| rng.bool()) {
+                let later = std::iter::from_fn(|| flights.pop_front_if(|it| it.0.may_join()));
+                let group = Vec::from_iter([first].into_iter().chain(later));
+                let (_, count, end) = group[group.len() - 1];
+                Flight::sync(group.into_iter().map(|it| it.0).collect()).unwrap();
+                assert_eq!(log.reader().end(), end);
+                synced = count;
+            }
+            assert_eq!(contents(&log), ids[..synced]);
+        }
+        let is_dropped = !std::mem::take(&mut flights).is_empty();
+        assert_eq!(log.sync().is_err(), is_dropped);
+        drop(log);
+        assert_eq!(contents(&reopen(dir.path()).0), ids[..synced]);
     }
 }

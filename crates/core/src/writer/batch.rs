@@ -59,6 +59,15 @@ pub trait Storage {
         false
     }
 
+    /// May leave the sync, the commit and the replies to another thread, so that the next batch can begin.
+    /// It then empties `batch`, and gives the time that syncs take there. Batches keep their order, and
+    /// none outlives a failure of an earlier one.
+    fn hand_over(
+        &mut self,
+        _batch: &mut Committed<Self::Reply>,
+    ) -> Result<Option<Duration>, Self::Error> {
+        Ok(None)
+    }
     /// Makes all that was recorded survive a power cut.
     fn sync(&mut self) -> Result<(), Self::Error>;
     /// Drops what was recorded since the last sync, and says whether it is surely gone.
@@ -92,10 +101,13 @@ type Outcome<S> =
 pub fn run_batch<S: Storage>(storage: &mut S) -> Outcome<S> {
     let mut batch = Committed { txns: Vec::new(), replies: Vec::new(), has_skipped: false };
     let began = storage.now();
-    if let Err(error) = fill(storage, &mut batch).and_then(|()| sync(storage)) {
-        return Err(Failed { error, replies: batch.replies, is_gone: storage.abandon() });
-    }
-    if let Err(error) = storage.commit(&batch.txns) {
+    let is_here = match fill(storage, &mut batch).and_then(|()| sync(storage, &mut batch)) {
+        Ok(is_here) => is_here,
+        Err(error) => {
+            return Err(Failed { error, replies: batch.replies, is_gone: storage.abandon() });
+        }
+    };
+    if is_here && let Err(error) = storage.commit(&batch.txns) {
         return Err(Failed { error, replies: batch.replies, is_gone: false });
     }
     let now = storage.now();
@@ -107,12 +119,16 @@ pub fn run_batch<S: Storage>(storage: &mut S) -> Outcome<S> {
     Ok(batch)
 }
 
-fn sync<S: Storage>(storage: &mut S) -> Result<(), S::Error> {
+/// Says `false` if the batch has been handed over instead.
+fn sync<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<bool, S::Error> {
     let since = storage.now();
-    storage.sync()?;
-    let time = storage.now() - since;
-    storage.schedule(|schedule| schedule.on_synced(time));
-    Ok(())
+    let elsewhere = storage.hand_over(batch)?;
+    if elsewhere.is_none() {
+        storage.sync()?;
+    }
+    let waited = storage.now() - since;
+    storage.schedule(|schedule| schedule.on_synced(waited, elsewhere.unwrap_or(waited)));
+    Ok(elsewhere.is_none())
 }
 
 fn complete<S: Storage>(storage: &mut S, job: Replication) -> Option<Txn> {

@@ -56,7 +56,7 @@ pub struct Schedule<W> {
     replication_since: Option<Duration>,
     /// Since when every batch has left jobs for the next.
     behind_since: Option<Duration>,
-    /// How long the last batch's sync took, and how long they usually take.
+    /// How long the last batch's sync held the writer up, and how long they usually take.
     sync_time: Duration,
     usual_sync_time: Duration,
 }
@@ -223,8 +223,9 @@ impl<W: Write> Schedule<W> {
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(self.now));
     }
 
-    pub(super) fn on_synced(&mut self, time: Duration) {
-        (self.sync_time, self.usual_sync_time) = (time, (self.usual_sync_time * 15 + time) / 16);
+    /// The writer has `waited` for a sync, or for others to catch up with syncs that take this `time`.
+    pub(super) fn on_synced(&mut self, waited: Duration, time: Duration) {
+        (self.sync_time, self.usual_sync_time) = (waited, (self.usual_sync_time * 15 + time) / 16);
     }
 
     /// A batch that took this `time` has been committed.

@@ -202,6 +202,15 @@ impl Shared {
         }
     }
 
+    /// Makes the writer wait for the publisher, as it does before any task.
+    pub fn call_for_drain(&self, origin: OriginId) {
+        let mut queue = self.queue.lock();
+        if queue.is_running(origin) && queue.tasks.is_empty() {
+            queue.tasks.push_back(Box::new(|_| Ok(())));
+            self.wake.notify_one();
+        }
+    }
+
     pub fn is_stopping(&self) -> bool {
         matches!(self.queue.lock().status, Status::Stopping)
     }

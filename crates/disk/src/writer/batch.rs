@@ -11,7 +11,7 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::timeline::Doubt;
 use meshrow_core::txn::Txn;
-use meshrow_core::writer::{Committed, Failed, Schedule, Storage, run_batch};
+use meshrow_core::writer::{Committed, Schedule, Storage, run_batch};
 use meshrow_history::undo::Commit;
 use meshrow_history::{Entry, Role};
 use meshrow_model::{ApiError, Code};
@@ -27,15 +27,14 @@ use crate::large::own::Undated;
 use crate::large::peer::{self, Prepared};
 use crate::stranded::retries;
 use crate::threads::shared::Shared;
-use crate::writer::queue::{self, Reply, Terms, Work, Write};
+use crate::writer::publisher::{Answer, Job, News, Publisher, landmark, needs_tables, refuse};
+use crate::writer::queue::{self, Terms, Work, Write};
 use crate::writer::replica::{Replica, carry_out, note_locks};
-use crate::writer::room::{Room, leave_staged_copy};
+use crate::writer::room::Room;
 use crate::{Error, Found, Written};
 
 /// A job that takes longer than this may have been preempted.
 const SURELY_WORKING: Duration = Duration::from_micros(500);
-
-type Answer = (Reply, Result<Written, ApiError>);
 
 /// What became of a client's write, unless the disk failed.
 enum Done {
@@ -53,6 +52,9 @@ pub struct Batch<'a> {
     replica: &'a mut Replica,
     author: &'a mut Author,
     room: &'a mut Room,
+    publisher: &'a mut Publisher,
+    began: Instant,
+    is_handed_over: bool,
     /// Whether a peer's transaction has run out of room in this batch. Each retry would redo the
     /// whole batch.
     is_full: bool,
@@ -199,19 +201,42 @@ impl Storage for Batch<'_> {
     }
 
     fn prepare(&mut self, txn: &Txn) {
-        if !(self.room.can_log(txn.encoded_len()) && peer::start(self.link(), txn.clone())) {
+        // The writer hears of a failure by itself.
+        let is_level = self.publisher.await_shown().is_ok();
+        if !(is_level
+            && self.room.can_log(txn.encoded_len())
+            && peer::start(self.link(), txn.clone()))
+        {
             self.schedule(Schedule::on_prepared);
         }
     }
 
     fn begin_prepared(&mut self, is_wanted: bool) -> bool {
-        let prepared = self.replica.prepared.take().filter(|_| is_wanted);
+        let is_level = self.publisher.drain(self.replica).is_ok();
+        let prepared = self.replica.prepared.take().filter(|_| is_wanted && is_level);
         self.prepared = prepared.and_then(|it| it.level(self.shared, self.replica));
         self.prepared.as_ref().map(|prepared| self.rows = prepared.row_count).is_some()
     }
 
     fn is_prepared(&self) -> bool {
         self.prepared.is_some()
+    }
+
+    fn hand_over(&mut self, batch: &mut Committed<Answer>) -> Result<Option<Duration>, Error> {
+        if self.prepared.is_some()
+            || !self.publisher.is_busy() && !self.is_worth_handing_over(&batch.txns)
+        {
+            assert!(!self.publisher.is_busy(), "no batch passes another");
+            return Ok(None);
+        }
+        let sync_time = self.publisher.make_room()?;
+        let (flight, ended) = self.replica.hand_over()?;
+        let (txns, replies) = (std::mem::take(&mut batch.txns), std::mem::take(&mut batch.replies));
+        let news = self.news(Committed { txns, replies, has_skipped: batch.has_skipped });
+        self.publisher.hand_over(Job { flight, ended, position: self.replica.log.end(), news });
+        self.shared.stats.lock().overlapped += 1;
+        self.is_handed_over = true;
+        Ok(Some(sync_time))
     }
 
     fn sync(&mut self) -> Result<(), Error> {
@@ -226,7 +251,7 @@ impl Storage for Batch<'_> {
     }
 
     fn commit(&mut self, txns: &[Txn]) -> Result<(), Error> {
-        self.shared.shown.add(txns, &self.replica.fleet_state);
+        self.shared.shown.add(txns);
         match self.prepared.take().inspect(|_| self.shared.stats.lock().prepared += 1) {
             Some(Prepared { ready, news, recipe, .. }) => {
                 let recipe = recipe.and_then(|it| it.join().ok()?);
@@ -236,16 +261,11 @@ impl Storage for Batch<'_> {
             }
             None => self.replica.commit(),
         }?;
-        // Until the scrub has started a new log, only the tables can keep a write.
-        if !txns.is_empty() && self.replica.log.is_removed() {
-            self.replica.settle()
-        } else if !self.replica.log.has_spare()
-            && txns.iter().any(|it| it.id().origin == self.origin)
-        {
-            // A removal of the log would take the only synced copy that any node has.
-            Ok(self.replica.db.make_durable()?)
-        } else {
-            Ok(())
+        let names = self.replica.log.names();
+        match needs_tables(names, txns, self.origin) {
+            true if names.is_removed => self.replica.settle(),
+            true => Ok(self.replica.db.make_durable()?),
+            false => Ok(()),
         }
     }
 }
@@ -257,6 +277,7 @@ impl<'a> Batch<'a> {
         replica: &'a mut Replica,
         author: &'a mut Author,
         room: &'a mut Room,
+        publisher: &'a mut Publisher,
     ) -> Self {
         Self {
             shared,
@@ -265,6 +286,9 @@ impl<'a> Batch<'a> {
             replica,
             author,
             room,
+            publisher,
+            began: Instant::now(),
+            is_handed_over: false,
             is_full: false,
             rows: 0,
             together: Vec::new(),
@@ -279,7 +303,12 @@ impl<'a> Batch<'a> {
 
     /// Runs one batch. After an error the replica must be dropped.
     pub fn run(mut self) -> Result<(), Error> {
-        run_batch(&mut self).map(|batch| self.publish(batch)).map_err(refuse)
+        let batch = run_batch(&mut self).map_err(refuse)?;
+        if !self.is_handed_over {
+            let news = self.news(batch);
+            self.publisher.announce(news);
+        }
+        Ok(())
     }
 
     fn link(&self) -> Link {
@@ -314,6 +343,9 @@ impl<'a> Batch<'a> {
     }
 
     fn run_write(&mut self, work: Work, terms: &Terms) -> Result<Done, Error> {
+        if !matches!(work, Work::Client(..)) {
+            self.publisher.await_shown()?;
+        }
         let Replica { db, fleet_state, key_memory, .. } = &mut *self.replica;
         if !work.may_pass() && self.shared.queue.lock().aside.is_some() {
             return Ok(Done::Later(work));
@@ -368,6 +400,7 @@ impl<'a> Batch<'a> {
                 let limits = Limits { run_time, turn: Some(aside::TURN.get()), ..limits };
                 match run_own(self.room, db, |db| db.run_request(&request, stamp, &limits)) {
                     Err(meshrow_store::Error::Slow) => {
+                        self.publisher.await_shown()?;
                         return Ok(self.set_aside(
                             request,
                             run_time.saturating_sub(began.elapsed()),
@@ -470,7 +503,8 @@ impl<'a> Batch<'a> {
         stamp: HlcTimestamp,
     ) -> meshrow_store::Result<Local> {
         let Replica { log, .. } = &*self.replica;
-        let fits = log.end() == log.reader().end() && self.room.can_log(local.rows.len());
+        let is_first = !self.publisher.is_busy() && log.end() == log.reader().end();
+        let fits = is_first && self.room.can_log(local.rows.len());
         let forked =
             forked.filter(|_| fits).and_then(|it| it.level(self.shared, self.replica, stamp));
         let db = &mut self.replica.db;
@@ -501,34 +535,26 @@ impl<'a> Batch<'a> {
         Done::Later(Work::Aside(aside))
     }
 
-    fn publish(&mut self, Committed { mut txns, replies, has_skipped }: Committed<Answer>) {
-        self.shared.stats.lock().rows_applied += self.rows;
+    /// Call it once the batch has ended.
+    fn news(&mut self, batch: Committed<Answer>) -> News {
         self.shared.stats.lock().note_unbuilt(&self.replica.db);
         self.shared.count_tombstones(&mut self.replica.db);
-        if !txns.is_empty() {
-            self.shared.history.add(std::mem::take(&mut self.entries), &txns, self.origin);
-            self.shared.advance(|fleet_state| {
-                for txn in &txns {
-                    fleet_state.apply(txn);
-                }
-                let mark =
-                    |fleet_state: &FleetState| (fleet_state.clock(), fleet_state.decree_number());
-                assert_eq!(
-                    mark(fleet_state),
-                    mark(&self.replica.fleet_state),
-                    "readers' ledger is the file's"
-                );
-            });
-            let peers = txns.iter_mut().filter(|txn| txn.id().origin != self.origin);
-            peers.for_each(|txn| leave_staged_copy(txn, self.replica.log.reader()));
-            self.shared.emit(self.origin, Event::Committed(txns));
-        }
-        if has_skipped {
-            self.shared.emit(self.origin, Event::Skipped);
-        }
-        for (reply, outcome) in replies {
-            let _ = reply.send(outcome);
-        }
+        let (entries, rows) = (std::mem::take(&mut self.entries), self.rows);
+        News { batch, entries, rows, landmark: landmark(&self.replica.fleet_state) }
+    }
+
+    /// Whether the writer gains by going on while another thread publishes the batch.
+    fn is_worth_handing_over(&mut self, txns: &[Txn]) -> bool {
+        let mut queue = self.shared.queue.lock();
+        let is_behind = queue.schedule.has_next(queue::now());
+        // A slow write is judged by the commits that have passed it.
+        let has_slow_write = queue.aside.is_some() || queue.second.is_some();
+        drop(queue);
+        let is_long = self.began.elapsed() >= self.shared.options.overlap_after;
+        (is_behind || is_long)
+            && !has_slow_write
+            && !txns.is_empty()
+            && !needs_tables(self.replica.log.names(), txns, self.origin)
     }
 }
 
@@ -545,18 +571,4 @@ fn run_own(
             format!("the transaction was refused, since {}: split it up", room.shortage(bytes));
         meshrow_store::Error::Client(ApiError::new(Code::TooLarge, error))
     })
-}
-
-/// Answers the clients of a batch that failed.
-fn refuse(Failed { error, replies, is_gone }: Failed<Answer, Error>) -> Error {
-    let (code, outcome) = if is_gone {
-        (Code::NotReady, "nothing was written")
-    } else {
-        (Code::UnknownOutcome, "the write may or may not take effect")
-    };
-    let refusal = ApiError::new(code, format!("this node's disk failed ({error}); {outcome}"));
-    for (reply, _) in replies {
-        let _ = reply.send(Err(refusal.clone()));
-    }
-    error
 }

@@ -4,6 +4,7 @@ pub(crate) mod batch;
 mod gathering;
 mod lone_client;
 mod own_core;
+mod publisher;
 pub(crate) mod queue;
 pub(crate) mod replica;
 pub(crate) mod room;
@@ -27,6 +28,7 @@ use crate::large::indexes::Builder;
 use crate::threads::shared::Shared;
 use crate::writer::batch::Batch;
 use crate::writer::own_core::OwnCore;
+use crate::writer::publisher::{Job, News, Publisher};
 use crate::writer::queue::now;
 use crate::writer::replica::Replica;
 use crate::writer::room::Room;
@@ -42,6 +44,10 @@ const REPORT_HELD_READ: Duration = Duration::from_secs(10);
 const LOOK_AT_HELD_READ: Duration = Duration::from_secs(2);
 /// While reads wait for a checkpoint, it is taken a step further this often.
 const TEND_EVERY: Duration = Duration::from_millis(2);
+/// While the publisher is busy, batches begin at least this far apart. They would share its next sync anyway.
+const LEAST_OVERLAPPED: Duration = Duration::from_millis(2);
+/// An idle writer looks this often whether the publisher is stuck.
+const LOOK_AT_PUBLISHER: Duration = Duration::from_millis(20);
 /// How many version entries one pruning step looks at.
 const PRUNE_STEP: usize = 1000;
 /// After a pruning step the writer leaves this many times as long to other work.
@@ -57,6 +63,8 @@ pub struct Writer<'a> {
     pub shared: &'a Arc<Shared>,
     pub member: MemberId,
     pub origin: OriginId,
+    /// It goes before the replica, whose batches it may still have.
+    publisher: Publisher,
     pub replica: Replica,
     pub witness: Witness,
     /// Set by a task to end this origin and open the directory again.
@@ -97,6 +105,7 @@ impl<'a> Writer<'a> {
             member,
             origin,
             witness: Witness { origin, is_latest },
+            publisher: Publisher::new(shared, origin, replica.log.reader()),
             replica,
             restart: false,
             room: Room::default(),
@@ -118,6 +127,19 @@ impl<'a> Writer<'a> {
     }
 
     pub fn work(&mut self) -> Result<(), Error> {
+        let outcome = self.work_until_stopped();
+        // Whatever has become of a later batch, the earlier ones are published.
+        self.drain().and(outcome)?;
+        Identity::save(self.dir, self.member, &mut self.replica)
+    }
+
+    /// Waits until every batch has been published. All work but batches needs that.
+    fn drain(&mut self) -> Result<(), Error> {
+        self.publisher.drain(&mut self.replica)
+    }
+
+    fn work_until_stopped(&mut self) -> Result<(), Error> {
+        let mut last_began = Instant::now();
         while !self.restart && !self.shared.is_stopping() {
             self.own_core.review();
             if !self.keep_room()? {
@@ -125,33 +147,37 @@ impl<'a> Writer<'a> {
                 continue;
             }
             self.do_chores()?;
-            *self.shared.busy_since.lock() = None;
+            *self.shared.busy_since.lock() = self.publisher.busy_since();
+            self.publisher.await_shown_until(last_began + LEAST_OVERLAPPED);
             let has_jobs = self.wait()? && self.keep_room()?;
-            *self.shared.busy_since.lock() = Some(Instant::now());
+            self.shared.busy_since.lock().get_or_insert_with(Instant::now);
             if has_jobs {
-                let Self { shared, member, witness, replica, author, room, .. } = self;
+                last_began = Instant::now();
+                let Self { shared, member, witness, replica, author, room, publisher, .. } = self;
                 let format = replica.fleet_state.format();
                 let (began, mut queue) = (now(), shared.queue.lock());
                 let is_alone = queue.schedule.jobs() == 1 && queue.schedule.has_only_new_writes();
                 queue.gathering.before_batch(began);
                 drop(queue);
-                Batch::new(shared, *witness, replica, author, room).run()?;
+                Batch::new(shared, *witness, replica, author, room, publisher).run()?;
                 let ended = now();
                 shared.queue.lock().gathering.after_batch(ended);
                 self.lone_client.after_batch(began, ended, is_alone);
                 if replica.fleet_state.format() != format {
+                    publisher.drain(replica)?;
                     // An earlier release must refuse the directory now, or it would drop what it cannot read.
                     Identity::save(self.dir, *member, replica)?;
                 }
                 self.save_at.get_or_insert_with(|| Instant::now() + SAVE_AFTER);
             }
             let task = self.shared.queue.lock().tasks.pop_front();
-            task.map(|task| task(self)).transpose()?;
+            task.map(|task| self.drain().and_then(|()| task(self))).transpose()?;
         }
-        Identity::save(self.dir, self.member, &mut self.replica)
+        Ok(())
     }
 
     fn wait_for_room(&mut self) -> Result<(), Error> {
+        self.drain()?;
         // The read may be that of the node's own large work, which can end only through the writer.
         self.replica.db.end_publication();
         self.replica.prepared = None;
@@ -172,6 +198,7 @@ impl<'a> Writer<'a> {
             self.owes_look.then_some(self.look_at),
             self.next_index_build(),
             tend,
+            self.publisher.busy_since().map(|_| Instant::now() + LOOK_AT_PUBLISHER),
             self.held_read_look_at,
         ]
         .into_iter()
@@ -230,26 +257,40 @@ impl<'a> Writer<'a> {
         if self.next_pruning().is_some_and(|due| due <= now) {
             self.replica.begin()?;
             self.replica.db.prune_step(self.prunable, PRUNE_STEP)?;
-            self.replica.commit()?;
+            self.commit_chore()?;
             self.prune_at = Instant::now() + now.elapsed() * PRUNE_REST;
             self.shared.count_tombstones(&mut self.replica.db);
         }
         if self.next_index_build().is_some_and(|due| due <= now) {
+            self.drain()?;
             self.begin_index_build()?;
         }
         if self.save_at.take_if(|due| *due <= now).is_some() {
+            self.drain()?;
             self.replica.save_fleet_state()?;
             Identity::refresh(self.dir, self.member, &self.replica)?;
             self.trim_later()?;
             self.measure();
         }
         if self.held_read_look_at.take_if(|due| *due <= now).is_some() {
+            self.drain()?;
             self.replica.db.look_at_held_read()?;
             self.measure();
         }
         if self.replica.db.wal_held_for().is_some() {
             self.held_read_look_at.get_or_insert(now + LOOK_AT_HELD_READ);
         }
+        Ok(())
+    }
+
+    /// Commits a batch that has no transactions, and does not wait for earlier ones.
+    fn commit_chore(&mut self) -> Result<(), Error> {
+        if !self.publisher.is_busy() {
+            return self.replica.commit();
+        }
+        self.publisher.make_room()?;
+        let ((flight, ended), position) = (self.replica.hand_over()?, self.replica.log.end());
+        self.publisher.hand_over(Job { flight, ended, position, news: News::none() });
         Ok(())
     }
 

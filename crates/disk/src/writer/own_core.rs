@@ -15,7 +15,7 @@ use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 /// Besides the main thread, which runs the engine.
-const FEEDERS: [&str; 4] = ["writing clients", "checkpoint", "flush", "history"];
+const FEEDERS: [&str; 5] = ["writing clients", "publisher", "checkpoint", "flush", "history"];
 const READERS: &str = "clients";
 /// Readers count as feeders once they take less than the first part of a core, and up to the second.
 const LIGHT_READS: (f32, f32) = (0.2, 0.3);

@@ -6,8 +6,8 @@
 use meshrow_core::control::{Control, Decree};
 use meshrow_core::fleet_state::{FleetState, KeyMemory};
 use meshrow_core::txn::Txn;
-use meshrow_log::{Log, Position};
-use meshrow_store::{Commit, Database, DirectInstall};
+use meshrow_log::{Flight, Log, Position};
+use meshrow_store::{Commit, Database, DirectInstall, Ended};
 use rusqlite::Connection;
 
 use crate::Error;
@@ -178,17 +178,32 @@ impl Replica {
 
     /// Makes the batch durable. Meanwhile it does all of the commit that shows nothing.
     pub fn sync(&mut self) -> Result<(), Error> {
-        let (id, end) = (self.log.id(), self.log.end());
-        self.save |= end - self.saved > SAVE_BYTES;
-        self.log.sync_with(|| {
-            if self.save {
-                Bookmarks::write_at(&mut self.db, id, end, &self.fleet_state)?;
-            } else if end != self.applied {
-                self.tail.write(&mut self.db, (id, self.saved), self.applied..end)?;
-                self.db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
+        let (log, finish) = self.finishing();
+        log.sync_with(finish)
+    }
+
+    /// Ends the batch, and leaves its sync and its commit to another thread.
+    pub fn hand_over(&mut self) -> Result<(Flight, Ended), Error> {
+        self.finishing().1()?;
+        let ended = self.end_at(self.log.end())?;
+        Ok((self.log.hand_over(), ended))
+    }
+
+    /// The log, and the work that writes the rest of the batch's pages.
+    fn finishing(&mut self) -> (&mut Log, impl FnOnce() -> Result<(), Error>) {
+        let Self { db, log, fleet_state, applied, saved, save, tail, .. } = self;
+        let (id, end) = (log.id(), log.end());
+        *save |= end - *saved > SAVE_BYTES;
+        let finish = move || {
+            if *save {
+                Bookmarks::write_at(db, id, end, fleet_state)?;
+            } else if end != *applied {
+                tail.write(db, (id, *saved), *applied..end)?;
+                db.put_meta(APPLIED, &postcard::to_stdvec(&end)?)?;
             }
-            Ok(self.db.write_ahead()?)
-        })
+            Ok(db.write_ahead()?)
+        };
+        (log, finish)
     }
 
     /// Shows the batch to readers. The log must be synced.
@@ -213,14 +228,18 @@ impl Replica {
     }
 
     fn commit_at(&mut self, position: Position) -> Result<(), Error> {
+        Ok(self.end_at(position)?.show()?)
+    }
+
+    fn end_at(&mut self, position: Position) -> Result<Ended, Error> {
         assert!(position >= self.applied, "the tables never go back");
-        self.db.commit()?;
+        let ended = self.db.end()?;
         self.applied = position;
         self.tail.end_batch();
         if std::mem::take(&mut self.save) {
             self.saved = position;
         }
-        Ok(())
+        Ok(ended)
     }
 
     /// Like [`commit`](Self::commit), for a fork that holds all of the log.

@@ -170,6 +170,10 @@ impl Writer<'_> {
         if !is_due && self.room.waiting_since.is_none() {
             return Ok(true);
         }
+        if self.room.for_batch < AMPLE_SHARE {
+            // Otherwise the room that batches have yet to show could be counted as free.
+            self.drain()?;
+        }
         let (usage, log) = (self.replica.db.usage()?, &self.replica.log);
         let log_bytes = log.end() - log.reader().start();
         let left = free_disk(self.dir.path()).saturating_sub(usage.growth);

@@ -94,6 +94,7 @@ impl Writer<'_> {
 
     /// Cuts at once, for a disk that is short of room.
     pub(crate) fn trim_now(&mut self) -> Result<(), Error> {
+        self.drain()?;
         self.trim = Trim::default();
         let Some(_alone) = self.shared.trimming.try_write() else { return Ok(()) };
         let (bound, log) = (self.log_bound(), &mut self.replica.log);

@@ -6,6 +6,7 @@ mod faults;
 mod host;
 mod identity;
 mod large;
+mod overlap;
 mod own_pruning;
 mod previews;
 mod racing;

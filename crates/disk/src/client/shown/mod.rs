@@ -47,11 +47,10 @@ impl Latest {
 }
 
 impl Shown {
-    /// `fleet_state` has these transactions already.
-    pub fn add(&self, txns: &[Txn], fleet_state: &FleetState) {
-        self.mark.lock().advance_by(fleet_state, txns);
+    pub fn add(&self, txns: &[Txn]) {
         let latest = &mut *self.latest.lock();
         txns.iter().for_each(|txn| _ = latest.fleet_state.apply(txn));
+        self.mark.lock().advance_by(&latest.fleet_state, txns);
         // If a read printed it, all others would wait whenever that one lost its core.
         self.token.store(self.is_wanted.swap(false, Relaxed).then(|| latest.print()).flatten());
     }

@@ -109,7 +109,7 @@ impl Bench<'_> {
                 Some(Event::Frame { lane, bytes, .. }) = events.recv() => match lane {
                     _ if epoch.elapsed().as_secs() < 1 => {}
                     Lane::Bulk => bulk_bytes += bytes.len(),
-                    Lane::Live | Lane::Datagram => late.push(epoch.elapsed().as_secs_f64() - f64::from_le_bytes(bytes[..].try_into()?) - model),
+                    Lane::Live | Lane::Datagram | Lane::Spare => late.push(epoch.elapsed().as_secs_f64() - f64::from_le_bytes(bytes[..].try_into()?) - model),
                 },
             }
         }

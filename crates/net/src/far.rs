@@ -35,10 +35,10 @@ use crate::{
     datagram::{Buffers, Datagrams},
     handshake::Hello,
     inbox::LANE_LIMIT,
-    lock,
+    kernel, lock,
     outbox::FRAME_OVERHEAD,
     record::{Decoder, READ_SIZE},
-    shaping::{FineTimer, Path, arrival},
+    shaping::{FineTimer, Path},
 };
 
 /// The most sockets that one look reads.
@@ -88,7 +88,7 @@ impl Sockets {
         patience: Duration,
     ) -> io::Result<()> {
         if shaped.is_some() {
-            arrival::have_stamped(&socket)?;
+            kernel::have_stamped(&socket)?;
         }
         let (id, from, now) = (hello.stream, hello.advertised, Instant::now());
         let _tenancy = Tenancy(self, id);
@@ -264,7 +264,7 @@ impl Connection {
         while length == READ_SIZE && held.has_room() {
             let mut age = Duration::ZERO;
             let read = self.decoder.read(frames, |buffer| {
-                (length, age) = arrival::read(&self.socket, buffer)?;
+                (length, age) = kernel::read(&self.socket, buffer)?;
                 Ok(length)
             });
             match read {

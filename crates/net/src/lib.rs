@@ -9,15 +9,18 @@
 mod counters;
 mod datagram;
 mod far;
+mod governor;
 mod handshake;
 mod inbound;
 mod inbox;
+mod kernel;
 mod key;
 mod log_limit;
 mod names;
 mod narrow;
 mod outbound;
 mod outbox;
+mod pace;
 mod record;
 mod secret;
 pub mod shaping;
@@ -29,7 +32,7 @@ use std::{
     io,
     net::SocketAddr,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc, Mutex, MutexGuard, PoisonError, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -38,7 +41,7 @@ use std::{
 use bytes::Bytes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
-use tokio::{net::TcpSocket, runtime::Handle, sync::watch, task::JoinSet};
+use tokio::{net::TcpSocket, runtime::Handle, sync::watch, task::JoinSet, time::Instant};
 
 pub use counters::Counters;
 pub use datagram::MAX_DATAGRAM_FRAME;
@@ -52,8 +55,14 @@ pub use shaping::Links;
 pub use trust::{Judge, Refusal};
 
 use crate::{
-    counters::Tally, datagram::Datagrams, handshake::Identity, inbox::Inbox, log_limit::LogLimit,
-    narrow::NarrowPaths, outbox::Outbox, trust::Trust,
+    counters::Tally,
+    datagram::{Datagrams, Fate},
+    handshake::Identity,
+    inbox::Inbox,
+    log_limit::LogLimit,
+    narrow::NarrowPaths,
+    outbox::Outbox,
+    trust::Trust,
 };
 
 /// The largest frame, in bytes.
@@ -69,18 +78,23 @@ const MAX_LABEL: usize = 255;
 const MAX_PREFIX: usize = 64;
 /// A frame that was meant for a datagram is dropped rather than wait behind this many bytes.
 const MAX_DIVERTED: usize = 2 << 20;
+/// Such a frame is dropped after this long, too. By then repair is fetching what it held, just once.
+const FRAME_LIFE: Duration = Duration::from_secs(1);
 const LISTEN_BACKLOG: u32 = 4096;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// New changes and everything else that someone is waiting for.
     Live,
-    /// Catch-up traffic.
+    /// Catch-up traffic and large writes. Between regions it takes only the room that the rest leaves.
     Bulk,
-    /// Frames that may be lost, overtaken or repeated. They take the live lane if they exceed
-    /// [`MAX_DATAGRAM_FRAME`], or while the path is new, blocked or congested, and both ways while
-    /// it is in doubt.
+    /// Small writes, and other frames that may be lost, overtaken or repeated. For a second the
+    /// transport does its best to bring one, and then it gives up. They go in datagrams, or in the
+    /// live lane if they are long or the path takes none.
     Datagram,
+    /// The same, for a frame that also takes another route. It is sent once, and not at all while its
+    /// path has a queue.
+    Spare,
 }
 
 impl Lane {
@@ -126,12 +140,16 @@ pub enum BindError {
 #[derive(Clone)]
 pub struct Transport {
     shared: Arc<Shared>,
-    tasks: Arc<Mutex<JoinSet<()>>>,
-    runtime: Handle,
+    /// Dropping them ends them.
+    _tasks: Arc<Tasks>,
 }
+
+type Tasks = Mutex<JoinSet<()>>;
 
 /// What the transport's tasks have in common.
 struct Shared {
+    tasks: Weak<Tasks>,
+    runtime: Handle,
     identity: Identity,
     bound: SocketAddr,
     advertised: Address,
@@ -157,6 +175,14 @@ struct Shared {
 }
 
 impl Shared {
+    /// Starts the task of a new route.
+    fn serve(self: &Arc<Self>, route: outbox::Route, wake: Arc<tokio::sync::Notify>) {
+        let Some(tasks) = self.tasks.upgrade() else { return };
+        let mut tasks = lock(&tasks);
+        while tasks.try_join_next().is_some() {}
+        tasks.spawn_on(outbound::serve(self.clone(), route, wake), &self.runtime);
+    }
+
     /// The shaped way to a peer, if links are shaped.
     fn path_to(&self, peer: &Identity) -> Option<shaping::Path> {
         self.links.as_ref().map(|links| links.path_to(peer.clone()))
@@ -209,14 +235,17 @@ impl Transport {
         let fail = |cause| BindError::Listen { addr: listen, cause };
         let (listener, bound) = listen_on(listen).map_err(fail)?;
         let tally = Arc::<Tally>::default();
-        let datagrams = Datagrams::bind(bound, links.is_some(), tally.clone()).map_err(fail)?;
+        let datagrams = Datagrams::bind(bound, tally.clone()).map_err(fail)?;
         let datagrams = Arc::new(datagrams);
-        let mut tasks = JoinSet::new();
+        let owned = Arc::<Tasks>::default();
+        let mut tasks = lock(&owned);
         tasks.spawn(datagrams.clone().keep_time(shaping::FineTimer::new().map_err(fail)?));
         let (far, reader) = far::open(datagrams.clone(), tally.clone()).map_err(fail)?;
         let (inbox, events) = inbox::channel(reader);
         let (narrow, stalled) = NarrowPaths::new();
         let shared = Arc::new(Shared {
+            tasks: Arc::downgrade(&owned),
+            runtime: Handle::current(),
             identity: Identity { name, region },
             bound,
             advertised: advertise.unwrap_or(bound.into()),
@@ -240,10 +269,8 @@ impl Transport {
         });
         tasks.spawn(inbound::accept_forever(listener, shared.clone()));
         tasks.spawn(narrow::try_stalled_paths(shared.clone(), stalled));
-        Ok((
-            Transport { shared, tasks: Arc::new(Mutex::new(tasks)), runtime: Handle::current() },
-            events,
-        ))
+        drop(tasks);
+        Ok((Transport { shared, _tasks: owned }, events))
     }
 
     /// Queues a frame without blocking. Returns false, and drops the frame, if the queue is full or the frame
@@ -252,20 +279,25 @@ impl Transport {
     pub fn send(&self, to: Address, lane: Lane, frame: Bytes) -> bool {
         let Shared { datagrams, outbox, tally, .. } = &*self.shared;
         let route = outbox::Route { to, lane: lane.connection() };
-        if lane == Lane::Datagram {
-            if datagrams.send(to, &frame) {
-                return true;
+        let is_loose = route.lane != lane;
+        if is_loose {
+            match datagrams.send(to, lane, &frame) {
+                Fate::Taken => return true,
+                Fate::Doubted | Fate::Diverted => tally.frames_diverted.add(1),
+                Fate::Dropped => {
+                    tally.frames_dropped.add(1);
+                    return false;
+                }
             }
-            tally.frames_diverted.add(1);
         }
-        let queued = match lane == Lane::Datagram && outbox.queued(route) > MAX_DIVERTED {
+        let queued = match is_loose && outbox.queued(route) > MAX_DIVERTED {
             true => Err(outbox::Dropped::RouteFull),
-            false => outbox.push(route, frame),
+            false => outbox.push(route, frame, is_loose.then(|| Instant::now() + FRAME_LIFE)),
         };
         match queued {
             Ok(new) => {
                 self.shared.has_queued.store(true, Relaxed);
-                new.into_iter().for_each(|wake| self.serve(route, wake));
+                new.into_iter().for_each(|wake| self.shared.serve(route, wake));
                 true
             }
             Err(reason) => {
@@ -290,7 +322,7 @@ impl Transport {
             .outbox
             .keep(peers)
             .into_iter()
-            .for_each(|(route, wake)| self.serve(route, wake));
+            .for_each(|(route, wake)| self.shared.serve(route, wake));
     }
 
     /// Replaces [`Config::secrets`], and closes the connections that were made with any other.
@@ -317,12 +349,6 @@ impl Transport {
     /// Names the bytes that this node's frames start with. Later sessions send them only once.
     pub fn set_prefix(&self, prefix: &[u8]) {
         self.shared.datagrams.set_prefix(prefix[..prefix.len().min(MAX_PREFIX)].to_vec());
-    }
-
-    fn serve(&self, route: outbox::Route, wake: Arc<tokio::sync::Notify>) {
-        let mut tasks = lock(&self.tasks);
-        while tasks.try_join_next().is_some() {}
-        tasks.spawn_on(outbound::serve(self.shared.clone(), route, wake), &self.runtime);
     }
 
     /// Bytes that wait to be sent to one peer.

@@ -136,7 +136,7 @@ async fn keep_trying(shared: Arc<Shared>, peer: Address) -> Address {
     }
 }
 
-async fn try_once(shared: &Shared, peer: Address) -> Result<(), HandshakeError> {
+async fn try_once(shared: &Arc<Shared>, peer: Address) -> Result<(), HandshakeError> {
     let (mut stream, mut cipher) = outbound::open_trial(shared, peer).await?;
     stream.write_all(&full_segment(&mut cipher)?).await?;
     stream.shutdown().await?;

@@ -1,6 +1,14 @@
 //! One task for each peer and lane: dials when it is wanted, writes frames, and dials again after a failure.
 
-use std::{hash::BuildHasher, io, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+use std::{
+    hash::BuildHasher,
+    io,
+    net::SocketAddr,
+    os::fd::AsRawFd,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use snow::TransportState;
 use socket2::SockRef;
@@ -14,7 +22,9 @@ use tokio::{
 use crate::{
     Address, Lane, PublicKey, Refusal, Shared,
     datagram::Offer,
+    governor::{Overseer, Valve},
     handshake::{self, Challenge, HandshakeError, Hello, Identity},
+    kernel::{self, Connection},
     lock,
     outbox::{Batch, Route},
     record,
@@ -60,9 +70,15 @@ pub(crate) async fn serve(shared: Arc<Shared>, route: Route, wake: Arc<Notify>) 
     }
 }
 
+/// Dials the live connection to a peer, for the sake of its datagram session.
+pub(crate) fn open_live(shared: &Arc<Shared>, to: Address) {
+    let route = Route { to, lane: Lane::Live };
+    shared.outbox.want(route).into_iter().for_each(|wake| shared.serve(route, wake));
+}
+
 /// Opens a connection for a [trial](crate::narrow). It names the lane that has none of its own.
 pub(crate) async fn open_trial(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     to: Address,
 ) -> Result<(TcpStream, TransportState), HandshakeError> {
     let (route, wake) = (Route { to, lane: Lane::Datagram }, &Notify::new());
@@ -74,7 +90,7 @@ pub(crate) async fn open_trial(
 type Dialled = Result<(TcpStream, (TransportState, Identity, Proof)), HandshakeError>;
 
 struct Sender<'a> {
-    shared: &'a Shared,
+    shared: &'a Arc<Shared>,
     route: Route,
     wake: &'a Notify,
     /// The shaped path to the peer that last answered at this address.
@@ -87,7 +103,7 @@ impl Sender<'_> {
     /// Waits for a frame, or until `redial_at` if the route is kept. Returns false after the idle time.
     async fn wait_until_wanted(&self, redial_at: Instant) -> bool {
         let (outbox, give_up) = (&self.shared.outbox, Instant::now() + self.shared.timeouts.idle);
-        while outbox.queued(self.route) == 0 {
+        while !outbox.take_need(self.route) {
             let until = if outbox.is_kept(self.route) { redial_at } else { give_up };
             if timeout_at(until, self.wake.notified()).await.is_err() {
                 return outbox.is_kept(self.route);
@@ -108,6 +124,8 @@ impl Sender<'_> {
         let _open = self.shared.tally.connections.hold();
         let to = (self.route.to, stream.peer_addr()?);
         let (mut reader, writer) = stream.split();
+        let is_paced =
+            self.route.lane == Lane::Bulk && self.shared.identity.is_far(&peer, Lane::Live);
         let closed = async {
             let (shared, mut _session) = (self.shared, None);
             let id = reader.read_u16().await;
@@ -130,7 +148,7 @@ impl Sender<'_> {
             biased;
             () = self.shared.distrusts(&proof) => Ok(()),
             error = closed => Err(error),
-            result = self.send(writer, cipher) => Ok(result?),
+            result = self.send(writer, cipher, is_paced) => Ok(result?),
         }
     }
 
@@ -204,6 +222,7 @@ impl Sender<'_> {
         let options = SockRef::from(&socket);
         options.set_tcp_user_timeout(Some(self.shared.timeouts.stall))?;
         options.set_tcp_notsent_lowat(KERNEL_BACKLOG)?;
+        kernel::retry_steadily(&socket)?;
         // The usual algorithms slow to some 70 KB/s at 1% loss across the world, and BBR does not.
         // A kernel that does not offer it keeps its default.
         let _ = options.set_tcp_congestion(b"bbr");
@@ -215,15 +234,38 @@ impl Sender<'_> {
         Ok(stream)
     }
 
-    async fn send(&self, writer: WriteHalf<'_>, cipher: TransportState) -> io::Result<()> {
-        let Some(path) = &self.path else { return self.pump(Sink::Socket(writer), cipher).await };
-        let (line, carrier) =
-            DelayLine::new(path, self.route.lane, writer, self.shared.timeouts.stall)?;
-        tokio::try_join!(biased; self.pump(Sink::Shaped(line), cipher), Box::pin(carrier)).map(drop)
+    async fn send(
+        &self,
+        writer: WriteHalf<'_>,
+        cipher: TransportState,
+        is_paced: bool,
+    ) -> io::Result<()> {
+        let valve = &Valve::default();
+        let socket = self.path.is_none().then(|| Connection(writer.as_ref().as_raw_fd()));
+        let overseer = Overseer { shared: self.shared, to: self.route.to, valve, socket };
+        let writing = async {
+            let Some(path) = &self.path else {
+                return self.pump(Sink::Socket(writer), cipher, valve).await;
+            };
+            let (line, carrier) =
+                DelayLine::new(path, self.route.lane, writer, self.shared.timeouts.stall, valve)?;
+            let pump = self.pump(Sink::Shaped(line), cipher, valve);
+            tokio::try_join!(biased; pump, Box::pin(carrier)).map(drop)
+        };
+        tokio::select! {
+            biased;
+            result = writing => result,
+            () = overseer.run(is_paced) => Ok(()),
+        }
     }
 
-    async fn pump(&self, mut sink: Sink<'_>, mut cipher: TransportState) -> io::Result<()> {
-        let Shared { outbox, tally, timeouts, .. } = self.shared;
+    async fn pump(
+        &self,
+        mut sink: Sink<'_>,
+        mut cipher: TransportState,
+        valve: &Valve,
+    ) -> io::Result<()> {
+        let Shared { outbox, tally, timeouts, .. } = &**self.shared;
         let mut idle = pin!(sleep(timeouts.idle));
         let (mut keepalive, mut unconfirmed) = (None, self.unconfirmed);
         loop {
@@ -231,6 +273,9 @@ impl Sender<'_> {
                 let record =
                     record::seal(&mut cipher, &{ batch.plain }).map_err(io::Error::other)?;
                 tally.writes.add(1);
+                tally.frames_dropped.add(batch.dropped);
+                valve.written.fetch_add(record.len() as u64, Relaxed);
+                valve.wake.notify_one();
                 tally.frames_out.add(batch.frames);
                 tally.bytes_out.add(record.len());
                 match &mut sink {
@@ -269,7 +314,7 @@ impl Sender<'_> {
 
     /// Whether a connection that carried nothing for the idle time should stay.
     fn is_still_needed(&self) -> bool {
-        let Shared { datagrams, outbox, .. } = self.shared;
+        let Shared { datagrams, outbox, .. } = &**self.shared;
         self.route.lane == Lane::Live
             && (datagrams.take_used(self.route.to) || outbox.is_kept(self.route))
     }

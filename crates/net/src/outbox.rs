@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     Address, Lane, MAX_FRAME, lock,
@@ -45,6 +45,8 @@ pub(crate) enum Dropped {
 pub(crate) struct Batch {
     pub plain: Vec<u8>,
     pub frames: usize,
+    /// Frames that had waited too long, and were left out.
+    pub dropped: usize,
 }
 
 #[derive(Default)]
@@ -58,18 +60,26 @@ struct Queues {
 
 #[derive(Default)]
 struct Queue {
-    frames: VecDeque<Bytes>,
+    /// Each with when it is no longer worth sending.
+    frames: VecDeque<(Bytes, Option<Instant>)>,
     bytes: usize,
     /// Whether the first frame's length, and part of its bytes, have been taken.
     head_started: bool,
     /// The connection stays open even when nothing is sent.
     is_kept: bool,
+    /// It is to be opened once, though nothing is sent.
+    is_wanted: bool,
     wake: Arc<Notify>,
 }
 
 impl Outbox {
     /// Queues a frame. For a new route, returns the signal that its sending task must wait on.
-    pub fn push(&self, route: Route, frame: Bytes) -> Result<Option<Arc<Notify>>, Dropped> {
+    pub fn push(
+        &self,
+        route: Route,
+        frame: Bytes,
+        stale_at: Option<Instant>,
+    ) -> Result<Option<Arc<Notify>>, Dropped> {
         if frame.len() > MAX_FRAME {
             return Err(Dropped::TooLarge(frame.len()));
         }
@@ -88,7 +98,7 @@ impl Outbox {
         if queue.frames.is_empty() {
             queue.wake.notify_one();
         }
-        queue.frames.push_back(frame);
+        queue.frames.push_back((frame, stale_at));
         queue.bytes = route_bytes;
         *lane_bytes += cost;
         Ok(held.is_none().then(|| queue.wake.clone()))
@@ -110,6 +120,22 @@ impl Outbox {
             (route, queue.wake.clone())
         };
         wanted.into_iter().map(add).collect()
+    }
+
+    /// Has a route's connection opened. Returns as [`Self::push`] does.
+    pub fn want(&self, route: Route) -> Option<Arc<Notify>> {
+        let routes = &mut lock(&self.0).routes;
+        let is_new = !routes.contains_key(&route);
+        let queue = routes.entry(route).or_default();
+        queue.is_wanted = true;
+        queue.wake.notify_one();
+        is_new.then(|| queue.wake.clone())
+    }
+
+    /// Whether there is a reason to dial now.
+    pub fn take_need(&self, route: Route) -> bool {
+        let is_needed = |queue: &mut Queue| std::mem::take(&mut queue.is_wanted) || queue.bytes > 0;
+        lock(&self.0).routes.get_mut(&route).is_some_and(is_needed)
     }
 
     pub fn is_kept(&self, route: Route) -> bool {
@@ -157,9 +183,16 @@ impl Outbox {
 
 impl Queue {
     fn take(&mut self) -> Batch {
-        let mut batch = Batch { plain: Vec::with_capacity(self.bytes.min(MAX_PLAIN)), frames: 0 };
-        while let Some(head) = self.frames.front_mut() {
+        let mut batch =
+            Batch { plain: Vec::with_capacity(self.bytes.min(MAX_PLAIN)), ..Batch::default() };
+        while let Some((head, stale_at)) = self.frames.front_mut() {
             if !self.head_started {
+                if stale_at.is_some_and(|at| at <= Instant::now()) {
+                    self.bytes -= head.len() + FRAME_OVERHEAD;
+                    self.frames.pop_front();
+                    batch.dropped += 1;
+                    continue;
+                }
                 if batch.plain.len() + MAX_LENGTH_BYTES > MAX_PLAIN {
                     break;
                 }
@@ -196,21 +229,21 @@ mod tests {
     fn stuck_peers_fill_a_bounded_space_and_leave_room_for_the_others() {
         let (outbox, frame) = (Outbox::default(), Bytes::from(vec![0; 1 << 20]));
         for port in 1..=20 {
-            while outbox.push(route(port), frame.clone()).is_ok() {}
+            while outbox.push(route(port), frame.clone(), None).is_ok() {}
             assert!(outbox.queued(route(port)) <= ROUTE_LIMIT);
         }
         assert!(outbox.queued_total(Lane::Live) <= LANE_LIMIT);
-        while outbox.push(route(4), Bytes::new()).is_ok() {}
-        while outbox.push(route(5), Bytes::new()).is_ok() {}
-        assert!(outbox.push(route(99), frame.slice(..64 << 10)).is_ok());
-        assert!(outbox.push(Route { lane: Lane::Bulk, ..route(1) }, frame).is_ok());
+        while outbox.push(route(4), Bytes::new(), None).is_ok() {}
+        while outbox.push(route(5), Bytes::new(), None).is_ok() {}
+        assert!(outbox.push(route(99), frame.slice(..64 << 10), None).is_ok());
+        assert!(outbox.push(Route { lane: Lane::Bulk, ..route(1) }, frame, None).is_ok());
     }
 
     #[test]
     fn taking_and_clearing_give_all_the_room_back() {
         let outbox = Outbox::default();
         for (port, size) in [(1, 0), (1, 200_000), (1, 7), (2, 200_000)] {
-            outbox.push(route(port), vec![0; size].into()).unwrap();
+            outbox.push(route(port), vec![0; size].into(), None).unwrap();
         }
         assert_eq!(
             std::iter::from_fn(|| outbox.take(route(1))).map(|batch| batch.frames).sum::<usize>(),
@@ -220,5 +253,18 @@ mod tests {
         assert!(!outbox.remove_if_empty(route(2)));
         assert_eq!(outbox.clear(route(2)), 1);
         assert_eq!(outbox.queued_total(Lane::Live), 0);
+    }
+
+    #[test]
+    fn a_frame_that_has_waited_too_long_is_left_out_unless_part_of_it_has_gone() {
+        let (outbox, now) = (Outbox::default(), Instant::now());
+        outbox.push(route(1), vec![1; 100_000].into(), None).unwrap();
+        outbox.take(route(1)).unwrap();
+        lock(&outbox.0).routes.get_mut(&route(1)).unwrap().frames[0].1 = Some(now);
+        for stale_at in [Some(now), None, Some(now + 3600 * crate::FRAME_LIFE)] {
+            outbox.push(route(1), vec![2; 10].into(), stale_at).unwrap();
+        }
+        let batch = outbox.take(route(1)).unwrap();
+        assert_eq!((batch.frames, batch.dropped, outbox.queued_total(Lane::Live)), (3, 1, 0));
     }
 }

@@ -174,7 +174,7 @@ mod tests {
             };
             let sent: Vec<Bytes> = (0..12).map(|_| frame()).collect();
             let (outbox, (mut cipher, mut decoder)) = (Outbox::default(), ciphers());
-            sent.iter().for_each(|frame| drop(outbox.push(route, frame.clone()).unwrap()));
+            sent.iter().for_each(|frame| drop(outbox.push(route, frame.clone(), None).unwrap()));
             let batches = std::iter::from_fn(|| outbox.take(route));
             let stream: Vec<u8> =
                 batches.flat_map(|batch| seal(&mut cipher, &batch.plain).unwrap()).collect();

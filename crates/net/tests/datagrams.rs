@@ -101,7 +101,7 @@ impl Shaped {
 }
 
 #[tokio::test]
-async fn a_kept_peers_first_frames_are_datagrams_in_one_system_call_with_21_bytes_each() {
+async fn a_kept_peers_first_frames_are_datagrams_in_one_system_call_with_23_bytes_each() {
     for region in ["iad", "fra"] {
         let (mut a, mut b) = pair(region).await;
         let before = a.transport.counters();
@@ -109,7 +109,7 @@ async fn a_kept_peers_first_frames_are_datagrams_in_one_system_call_with_21_byte
         a.transport.flush();
         let after = a.transport.counters();
         assert_eq!(after.datagram_writes - before.datagram_writes, 1);
-        assert_eq!(after.datagram_bytes_out - before.datagram_bytes_out, 40 * 121);
+        assert_eq!(after.datagram_bytes_out - before.datagram_bytes_out, 40 * 123);
         assert!(receive(40, &mut a, &mut b).await.iter().all(|it| it.0 == Lane::Datagram));
     }
 }

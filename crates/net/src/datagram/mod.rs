@@ -4,33 +4,41 @@
 //! connection. So a peer's death or restart is noticed as it always is, and there is always a way
 //! round for what the session cannot take.
 //!
-//! The transport never repeats a lost datagram, but sends a frame's datagrams twice if their count
-//! times the path's usual loss is over 1.8%. The report counts both copies. A frame takes the live
-//! connection instead in these cases, and is dropped if 2 MiB already wait there:
+//! A receiver [reports](report) which datagrams are missing and how long they queue. A lost one is
+//! sent again, for a second at most. From the same reports the sender [tells](gauge) a lossy path,
+//! where it adds copies, from a full one, where it sends less.
+//!
+//! A frame takes the live connection instead in these cases:
 //!
 //! - New path: Until a probe is answered.
-//! - Blocked path: After four probes in a row go unanswered. Probes go on, with gaps that double
-//!   from 0.2 to 25 s.
-//! - Full window: At most 128 KiB may be unreported. The window halves, down to 8 KiB, when a round
-//!   trip is 100 ms over the usual or more than an eighth of 64 datagrams are lost. A report
-//!   without either adds 2 KiB.
+//! - Blocked path: After four probes in a row go unanswered, or twelve on a lossy path. Probes go on,
+//!   with gaps that double from 0.2 to 25 s.
+//! - Long frame: Over 4,800 bytes, or over 75 KiB on a lossy path.
+//! - Full window: At most 128 KiB may be unreported. On a lossy or full path, the frame waits instead.
 //!
-//! A frame goes both ways while a report is overdue, which it is after 1.5 round trips and 100 ms,
-//! or while more than an eighth of the datagrams are lost.
+//! A frame goes both ways while a report is overdue, which it is after 1.5 round trips and 100 ms.
+//! On a lossy path that takes six unanswered probes.
 //!
 //! A sender asks for a report after a quarter of its window, after 32 datagrams and 0.5 s, and with
-//! its first frame after 3 s. It sends a probe when a report is overdue, and otherwise every 25 s,
-//! so that firewalls remember the flow. That last kind has no padding, unless a frame of over 500
-//! bytes has gone since the probe before.
+//! its first frame after 3 s. On a lossy or full path it asks every 20 ms. It sends a probe when a
+//! report is overdue, and otherwise every 25 s, so that firewalls remember the flow. That last kind
+//! has no padding, unless a frame of over 500 bytes has gone since the probe before.
 
+mod gauge;
+mod kept;
+mod least;
 mod packet;
 mod parts;
-mod session;
+mod receiving;
+mod report;
+mod sending;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     future::pending,
     io,
     net::{SocketAddr, UdpSocket},
@@ -43,18 +51,22 @@ use tokio::{sync::Notify, time::Instant};
 
 use self::{
     packet::{Header, Kind},
-    session::{Receiving, Sending},
+    receiving::Receiving,
+    sending::Sending,
 };
-pub(crate) use self::{session::Offer, socket::Buffers};
+pub(crate) use self::{
+    sending::{Fate, Offer, Sounding},
+    socket::Buffers,
+};
 use crate::{
-    Address,
+    Address, Lane,
     counters::Tally,
     lock,
     shaping::{FineTimer, Path},
 };
 
-/// The largest frame that goes in datagrams. It takes one for each 1,200 bytes.
-pub const MAX_DATAGRAM_FRAME: usize = parts::MOST_PARTS * parts::PART;
+/// The largest frame that goes in datagrams on a sound path. It takes one for each 1,200 bytes.
+pub const MAX_DATAGRAM_FRAME: usize = parts::FEW_PARTS * parts::PART;
 /// Probes that fall due within this time share a wake-up.
 const PROBE_GRAIN: Duration = Duration::from_millis(50);
 /// The wait for room in a full socket, and the most datagrams that may wait.
@@ -82,6 +94,8 @@ struct State {
     prefix: Vec<u8>,
     queue: Queue,
     probes_at: Option<Instant>,
+    /// When sessions have repeats or waiting frames to send.
+    alarms: BTreeSet<(Instant, u16)>,
     /// When [`Datagrams::keep_time`] wakes next.
     alarm: Option<Instant>,
 }
@@ -93,6 +107,8 @@ struct Outgoing {
     end: Sending,
     path: Option<Path>,
     was_used: bool,
+    /// Its entry in [`State::alarms`].
+    alarm: Option<Instant>,
 }
 
 struct Incoming {
@@ -119,10 +135,10 @@ pub(crate) struct Session<'a> {
 }
 
 impl Datagrams {
-    pub fn bind(addr: SocketAddr, is_shaped: bool, tally: Arc<Tally>) -> io::Result<Datagrams> {
-        let [urgent, patient] = socket::bind(addr, is_shaped).or_else(|error| {
+    pub fn bind(addr: SocketAddr, tally: Arc<Tally>) -> io::Result<Datagrams> {
+        let [urgent, patient] = socket::bind(addr).or_else(|error| {
             tracing::warn!(%addr, %error, "cannot use the peer port for UDP, so peers will use TCP");
-            socket::bind(SocketAddr::new(addr.ip(), 0), is_shaped)
+            socket::bind(SocketAddr::new(addr.ip(), 0))
         })?;
         let (state, sooner) = (Mutex::default(), Notify::new());
         Ok(Datagrams { urgent: Arc::new(urgent), patient, state, sooner, tally })
@@ -145,7 +161,10 @@ impl Datagrams {
     ) -> Option<Session<'_>> {
         let incoming = &mut lock(&self.state).incoming;
         let id = free_id(incoming)?;
-        incoming.insert(id, Incoming { from, socket, end: Receiving::new(offer), path });
+        incoming.insert(
+            id,
+            Incoming { from, socket, end: Receiving::new(offer, Instant::now()), path },
+        );
         Some(Session { datagrams: self, id, is_outgoing: false })
     }
 
@@ -160,32 +179,46 @@ impl Datagrams {
     ) -> Option<Session<'_>> {
         let (state, now) = (&mut *lock(&self.state), Instant::now());
         let id = free_id(&state.outgoing)?;
-        let mut end = Sending::new(offer, id, peer_id, is_far, now);
-        state.queue.push(socket, end.probe(now), path.as_ref(), now, &self.tally);
-        state.probes_at = earlier(state.probes_at, Some(end.window.probe_at()));
-        state.outgoing.insert(id, Outgoing { to, socket, end, path, was_used: false });
+        let end = Sending::new(offer, id, peer_id, is_far, now);
+        state.outgoing.insert(id, Outgoing { to, socket, end, path, was_used: false, alarm: None });
+        state.drive(id, now, &self.tally, |session| session.end.probe(now));
         state.by_address.insert(to, id);
         self.flush_in(state);
         Some(Session { datagrams: self, id, is_outgoing: true })
     }
 
-    /// Seals a frame for the next [`Self::flush`]. Returns false if it must go by TCP, instead or
-    /// as well.
-    pub fn send(&self, to: Address, frame: &[u8]) -> bool {
+    /// Offers a frame to its peer's session. What is sealed leaves at the next [`Self::flush`].
+    pub fn send(&self, to: Address, lane: Lane, frame: &Bytes) -> Fate {
         let (state, now) = (&mut *lock(&self.state), Instant::now());
-        let session = state.by_address.get(&to).and_then(|id| state.outgoing.get_mut(id));
-        let Some(session) = session.filter(|_| frame.len() <= MAX_DATAGRAM_FRAME) else {
-            return false;
-        };
-        let Some((packets, twice)) = session.end.seal(frame, now) else { return false };
-        session.was_used = true;
-        self.tally.frames_out.add(1);
-        let again = if twice { packets.clone() } else { Vec::new() };
-        for packet in packets.into_iter().chain(again) {
-            state.queue.push(session.socket, packet, session.path.as_ref(), now, &self.tally);
-        }
-        state.probes_at = earlier(state.probes_at, Some(session.end.window.probe_at()));
-        !session.end.window.is_in_doubt()
+        let Some(&id) = state.by_address.get(&to) else { return Fate::Diverted };
+        let fate = state.drive(id, now, &self.tally, |session| {
+            let fate = session.end.send(frame, lane, now);
+            session.was_used |= fate != Fate::Diverted;
+            fate
+        });
+        self.tally.frames_out.add(matches!(fate, Some(Fate::Taken | Fate::Doubted)).into());
+        fate.unwrap_or(Fate::Diverted)
+    }
+
+    /// Keeps reports on a path coming while it is called, and gives the latest.
+    pub fn sound(&self, to: Address) -> Option<Sounding> {
+        let (state, now) = (&mut *lock(&self.state), Instant::now());
+        let sounding = state.drive(*state.by_address.get(&to)?, now, &self.tally, |session| {
+            session.was_used = true;
+            session.end.sound(now)
+        });
+        self.flush_in(state);
+        sounding.flatten()
+    }
+
+    pub fn has_session(&self, to: Address) -> bool {
+        lock(&self.state).by_address.contains_key(&to)
+    }
+
+    /// Whether the path to this peer works, but loses many packets.
+    pub fn is_lossy(&self, to: Address) -> bool {
+        let is_lossy = |it: &mut Outgoing| it.end.window.is_open() && it.end.gauge.is_lossy();
+        lock(&self.state).session_with(to).is_some_and(is_lossy)
     }
 
     pub fn flush(&self) {
@@ -216,11 +249,10 @@ impl Datagrams {
         buffers: &mut Buffers,
         mut deliver: impl FnMut(Instant, Address, Bytes),
     ) -> bool {
-        let (state, mut now) = (&mut *lock(&self.state), None);
+        let state = &mut *lock(&self.state);
         let more = buffers.read(socket, |packet, age| {
-            // An age was measured just now, and this thread may have been held up since the last packet.
-            now.take_if(|_| !age.is_zero());
-            let now = *now.get_or_insert_with(Instant::now);
+            // The age was measured just now, and this thread may have been held up since the last packet.
+            let now = Instant::now();
             if state.receive(packet, now, age, &self.tally, &mut deliver).is_none() {
                 self.tally.datagrams_refused.add(1);
             }
@@ -254,12 +286,20 @@ impl Datagrams {
         while let Some(first) = state.queue.later.first_entry().filter(|it| *it.key() <= now) {
             state.queue.ready.append(&mut first.remove());
         }
+        while let Some((_, id)) = state.alarms.first().copied().filter(|(at, _)| *at <= now) {
+            state.alarms.pop_first();
+            state.drive(id, now, &self.tally, |session| {
+                session.alarm = None;
+                session.end.send_due(now);
+            });
+        }
         if state.probes_at.take_if(|at| *at <= now).is_some() {
-            for Outgoing { socket, end, path, .. } in state.outgoing.values_mut() {
-                if end.window.probe_at() <= now {
-                    state.queue.push(*socket, end.probe(now), path.as_ref(), now, &self.tally);
-                }
-                state.probes_at = earlier(state.probes_at, Some(end.window.probe_at()));
+            for id in Vec::from_iter(state.outgoing.keys().copied()) {
+                state.drive(id, now, &self.tally, |Outgoing { end, .. }| {
+                    if end.window.probe_at() <= now {
+                        end.probe(now);
+                    }
+                });
             }
             state.probes_at = state.probes_at.map(|at| at.max(now + PROBE_GRAIN));
         }
@@ -294,8 +334,35 @@ impl State {
         self.outgoing.get_mut(self.by_address.get(&to)?)
     }
 
+    /// Lets a session act, and then queues its datagrams and sets its alarms.
+    fn drive<T>(
+        &mut self,
+        id: u16,
+        now: Instant,
+        tally: &Tally,
+        act: impl FnOnce(&mut Outgoing) -> T,
+    ) -> Option<T> {
+        let session = self.outgoing.get_mut(&id)?;
+        let outcome = act(session);
+        let Outgoing { socket, end, path, alarm, .. } = session;
+        for packet in end.out.drain(..) {
+            self.queue.push(*socket, packet, path.as_ref(), now, tally);
+        }
+        self.probes_at = earlier(self.probes_at, Some(end.window.probe_at()));
+        let due = end.due();
+        if let Some(set) = alarm.take_if(|set| due != Some(*set)) {
+            self.alarms.remove(&(set, id));
+        }
+        if alarm.is_none() {
+            *alarm = due;
+            self.alarms.extend(due.map(|due| (due, id)));
+        }
+        Some(outcome)
+    }
+
     fn next_due(&self) -> Option<Instant> {
-        earlier(self.probes_at, self.queue.later.keys().next().copied())
+        let held = self.queue.later.keys().next().copied();
+        earlier(earlier(self.probes_at, held), self.alarms.first().map(|(at, _)| *at))
     }
 
     /// Gives `None` for a datagram that is not of a session, or came before.
@@ -309,15 +376,14 @@ impl State {
     ) -> Option<()> {
         let header = Header::read(packet)?;
         if header.kind == Kind::Report {
-            let end = &mut self.outgoing.get_mut(&header.session)?.end;
-            end.on_report(header, packet, now)?;
-            self.probes_at = earlier(self.probes_at, Some(end.window.probe_at()));
-            return Some(());
+            let take = |session: &mut Outgoing| session.end.on_report(header, packet, now);
+            return self.drive(header.session, now, tally, take)?;
         }
         let Incoming { from, socket, end, path } = self.incoming.get_mut(&header.session)?;
-        let due = path.as_ref().map_or(Some(now), |path| path.arrival(packet.len(), now, age));
-        let Some(due) = due else { return Some(()) };
-        let opened = end.open(header, packet)?;
+        let really_came = now.checked_sub(age).unwrap_or(now);
+        let came = path.as_ref().map_or(Some(really_came), |it| it.arrival(packet.len(), now, age));
+        let Some(came) = came else { return Some(()) };
+        let (opened, due) = (end.open(header, packet, came)?, came.max(now));
         if let Some(report) = opened.report {
             let leaves =
                 path.as_ref().map_or(Some(now), |path| path.answer(report.len(), now, due));
@@ -371,6 +437,7 @@ impl Drop for Session<'_> {
             state.incoming.remove(&self.id);
         } else if let Some(session) = state.outgoing.remove(&self.id) {
             state.by_address.remove(&session.to);
+            session.alarm.into_iter().for_each(|at| _ = state.alarms.remove(&(at, self.id)));
         }
     }
 }

@@ -15,13 +15,26 @@
 //! - 16: The receiver's id for the session.
 //!
 //! The nonce is 1 for a report or else 0, three zero bytes, and the whole number as a big-endian
-//! `u64`. A number that came before, or is over about 1,000 behind, is refused. After 2²⁷ datagrams
+//! `u64`. A number that came before, or is over about 4,000 behind, is refused. After 2²⁷ datagrams
 //! the connection is replaced, and with it the key.
 //!
-//! A request's text starts with the dialler's own `u16` id for the session. A part then has one
-//! byte: its index times 16, plus the count of parts. A frame has at most four parts of 1,200
-//! bytes, with consecutive numbers. A probe is usually padded to the largest size. A report holds a
-//! `u32`: the count of datagrams received.
+//! A text has these, as far as they apply, before its frame or its part of one:
+//!
+//! - In a request, the dialler's own `u16` id for the session.
+//! - A *stamp*, which is a `u16`: a set bit, a bit that marks a repeat, and 14 bits of the dialler's
+//!   clock in milliseconds.
+//! - In a repeat, a `u16`: how many numbers earlier it first went. It counts as that datagram too.
+//! - In a part, a `u16` that names its frame, and a byte each for its index and the count of parts.
+//!
+//! A probe is usually padded with zeros to the largest size. Reports have [their own
+//! text](super::report).
+//!
+//! 0.5.0 knows no stamps or repeats. It labels a part with one byte, its index times 16 plus the
+//! count, and a frame's four parts at most have consecutive numbers. It takes a probe's stamp for
+//! padding. So a dialler stamps its probes, and its frames only if the report on those shows that
+//! the listener has understood.
+
+use std::time::Duration;
 
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
@@ -35,7 +48,12 @@ pub(super) const PATIENT_BIT: u32 = 7;
 const NUMBER_BITS: u32 = 19;
 const NUMBER_MASK: u64 = (1 << NUMBER_BITS) - 1;
 /// How far a datagram may be overtaken before it counts as a replay.
-const REPLAY_WORDS: usize = 16;
+pub(super) const REPLAY_RANGE: u64 = 4096;
+const REPLAY_WORDS: usize = REPLAY_RANGE as usize / 64;
+/// A stamp's milliseconds wrap here.
+pub(super) const STAMP_RANGE: u16 = 1 << 14;
+const REPEAT: u16 = 1 << 14;
+const STAMPED: u16 = 1 << 15;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -102,6 +120,38 @@ impl Header {
     }
 }
 
+/// When a datagram was sent, and whether it repeats another.
+#[derive(Clone, Copy)]
+pub(super) struct Stamp {
+    pub millis: u16,
+    /// How many numbers earlier it first went.
+    pub back: Option<u16>,
+}
+
+impl Stamp {
+    pub fn new(time: Duration, back: Option<u16>) -> Stamp {
+        Stamp { millis: time.as_millis() as u16 % STAMP_RANGE, back }
+    }
+
+    pub fn write(self, text: &mut Vec<u8>) {
+        text.extend((STAMPED | self.back.map_or(0, |_| REPEAT) | self.millis).to_be_bytes());
+        text.extend(self.back.into_iter().flat_map(u16::to_be_bytes));
+    }
+
+    /// The stamp at the start of a text, and the rest.
+    pub fn read(text: &[u8]) -> Option<(Stamp, &[u8])> {
+        fn word(text: &[u8]) -> Option<(u16, &[u8])> {
+            text.split_first_chunk().map(|(word, rest)| (u16::from_be_bytes(*word), rest))
+        }
+        let (first, rest) = word(text).filter(|(first, _)| first & STAMPED != 0)?;
+        let (back, rest) = match first & REPEAT {
+            0 => (None, rest),
+            _ => word(rest).map(|(back, rest)| (Some(back), rest))?,
+        };
+        Some((Stamp { millis: first % STAMP_RANGE, back }, rest))
+    }
+}
+
 pub(super) struct Cipher(Box<LessSafeKey>);
 
 impl Cipher {
@@ -128,13 +178,25 @@ impl Cipher {
 }
 
 /// The numbers that have come, as a ring of bits below the highest.
-#[derive(Default)]
 pub(super) struct Seen {
     pub highest: u64,
     words: [u64; REPLAY_WORDS],
 }
 
+impl Default for Seen {
+    fn default() -> Self {
+        Seen { highest: 0, words: [0; REPLAY_WORDS] }
+    }
+}
+
 impl Seen {
+    /// Whether a number up to the highest has come, or is too old to be taken.
+    pub fn has(&self, number: u64) -> bool {
+        let (word, length) = (number / 64, REPLAY_WORDS as u64);
+        word + length <= self.highest / 64
+            || self.words[(word % length) as usize] >> (number % 64) & 1 == 1
+    }
+
     /// Returns false if the number came before, or is too old to tell.
     pub fn insert(&mut self, number: u64) -> bool {
         let (word, top, length) = (number / 64, self.highest / 64, REPLAY_WORDS as u64);
@@ -194,8 +256,8 @@ mod tests {
         let (mut seen, mut model, mut front) = (Seen::default(), HashSet::new(), 0u64);
         for _ in 0..200_000 {
             front += if rng.u16(..1000) == 0 { rng.u64(..5000) } else { rng.u64(..2) };
-            let number = front.saturating_sub(rng.u64(..1500));
-            let (is_recent, is_new) = (number + 900 > seen.highest, model.insert(number));
+            let number = front.saturating_sub(rng.u64(..6000));
+            let (is_recent, is_new) = (number + 4000 > seen.highest, model.insert(number));
             let taken = seen.insert(number);
             assert!(if is_recent { taken == is_new } else { is_new || !taken }, "{number}");
         }

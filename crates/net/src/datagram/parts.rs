@@ -1,35 +1,77 @@
-//! Joins the parts of a frame that took several datagrams. They have consecutive numbers.
+//! Joins the parts of a frame that took several datagrams.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
+
+use super::packet::REPLAY_RANGE;
 
 /// The most of a frame that one datagram holds.
 pub(super) const PART: usize = 1200;
-/// A frame is lost with any of its parts, so it may have only a few.
-pub(super) const MOST_PARTS: usize = 4;
-/// Frames that may wait for parts. The oldest gives way.
-const MOST_FRAMES: usize = 16;
+/// On a sound path, TCP carries a frame of more parts than this for less. 0.5.0 takes no more.
+pub(super) const FEW_PARTS: usize = 4;
+pub(super) const MOST_PARTS: usize = 64;
+/// How many parts the unfinished frames may have in all. The oldest frame gives way.
+const MOST_WAITING: usize = 512;
 
-/// The byte that each part starts with.
-pub(super) fn label(index: usize, count: usize) -> u8 {
-    (index << 4 | count) as u8
+/// Which part of which frame a datagram holds.
+#[derive(Clone, Copy)]
+pub(super) struct Label {
+    /// It counts the session's frames of several parts, and wraps.
+    pub frame: u16,
+    pub index: u8,
+    pub count: u8,
 }
 
-/// Unfinished frames, by the number of their first datagram.
+impl Label {
+    pub fn write(self, is_stamped: bool, text: &mut Vec<u8>) {
+        let [high, low] = self.frame.to_be_bytes();
+        match is_stamped {
+            true => text.extend([high, low, self.index, self.count]),
+            false => text.push(self.index << 4 | self.count),
+        }
+    }
+
+    /// The label at the start of the text of the datagram with this number, and the part.
+    pub fn read(text: &[u8], is_stamped: bool, number: u64) -> Option<(Label, &[u8])> {
+        if is_stamped {
+            let (&[high, low, index, count], part) = text.split_first_chunk()?;
+            return Some((Label { frame: u16::from_be_bytes([high, low]), index, count }, part));
+        }
+        let (label, part) = text.split_first()?;
+        let (index, count) = (label >> 4, label & 15);
+        Some((Label { frame: number.checked_sub(index.into())? as u16, index, count }, part))
+    }
+}
+
+struct Unfinished {
+    frame: u16,
+    /// The number of the first datagram of it that came.
+    number: u64,
+    parts: Vec<Vec<u8>>,
+}
+
 #[derive(Default)]
-pub(super) struct Parts(BTreeMap<u64, [Vec<u8>; MOST_PARTS]>);
+pub(super) struct Parts(VecDeque<Unfinished>);
 
 impl Parts {
-    /// Takes a labelled part, and returns the frame if that was its last.
-    pub fn add(&mut self, number: u64, text: &[u8]) -> Option<Vec<u8>> {
-        let (label, part) = text.split_first()?;
-        let (first, count) = (number.checked_sub(u64::from(label >> 4))?, usize::from(label & 15));
-        if self.0.len() > MOST_FRAMES {
-            self.0.pop_first();
-        }
-        let parts = self.0.entry(first).or_default().get_mut(..count)?;
-        *parts.get_mut(usize::from(label >> 4))? = part.to_vec();
+    /// Takes a part, and returns the frame if that was its last.
+    pub fn add(&mut self, number: u64, label: Label, part: &[u8]) -> Option<Vec<u8>> {
+        // No part can come any more, and its label will be used again.
+        self.0.retain(|it| number < it.number + 2 * REPLAY_RANGE);
+        let count = Some(label.count.into()).filter(|count| *count <= MOST_PARTS)?;
+        let at = self.0.iter().rposition(|it| it.frame == label.frame).unwrap_or_else(|| {
+            while self.0.iter().map(|it| it.parts.len().max(1)).sum::<usize>() + count
+                > MOST_WAITING
+            {
+                self.0.pop_front();
+            }
+            let parts = vec![Vec::new(); count];
+            self.0.push_back(Unfinished { frame: label.frame, number, parts });
+            self.0.len() - 1
+        });
+        let parts = &mut self.0[at].parts;
+        *parts.get_mut(usize::from(label.index))? = part.to_vec();
         let frame = parts.iter().all(|part| !part.is_empty()).then(|| parts.concat())?;
-        self.0.remove(&first);
+        self.0.remove(at);
         Some(frame)
     }
 }

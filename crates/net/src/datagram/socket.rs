@@ -12,7 +12,7 @@ use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmm
 use socket2::{Domain, SockRef, Socket, Type};
 
 use super::packet::{MAX_PACKET, PATIENT_BIT};
-use crate::shaping::arrival::{self, Stamp};
+use crate::kernel::{self, Stamp};
 
 /// Datagrams that one system call reads.
 const BATCH: usize = 32;
@@ -20,14 +20,12 @@ const BATCH: usize = 32;
 const BUFFER_BYTES: usize = 4 << 20;
 
 /// Two sockets on one port. The second gets the datagrams that need not wake a resting node.
-pub(super) fn bind(addr: SocketAddr, is_shaped: bool) -> io::Result<[UdpSocket; 2]> {
+pub(super) fn bind(addr: SocketAddr) -> io::Result<[UdpSocket; 2]> {
     let new = || {
         let socket = Socket::new(Domain::for_address(addr), Type::DGRAM.nonblocking(), None)?;
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         socket.set_send_buffer_size(BUFFER_BYTES)?;
-        if is_shaped {
-            arrival::have_stamped(&socket)?;
-        }
+        kernel::have_stamped(&socket)?;
         io::Result::Ok(socket)
     };
     let (urgent, patient) = (new()?, new()?);
@@ -54,7 +52,7 @@ fn steer(socket: SockRef<'_>) -> io::Result<()> {
     ];
     let mut steps = steps.map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
     let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
-    arrival::set_option(&*socket, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
+    kernel::set_option(&*socket, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
 }
 
 /// Sends datagrams until the socket is full, and returns how many are dealt with. One that the

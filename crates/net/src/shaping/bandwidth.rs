@@ -8,7 +8,7 @@ use super::Conditions;
 use crate::Lane;
 
 /// How far ahead a connection may book, so that a late wake-up does not leave the link unused.
-const LOOKAHEAD: Duration = Duration::from_millis(4);
+pub(super) const LOOKAHEAD: Duration = Duration::from_millis(4);
 
 /// One direction of a node's link.
 pub(super) struct Port {

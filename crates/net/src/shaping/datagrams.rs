@@ -11,6 +11,7 @@ use crate::Lane;
 const LONGEST_QUEUE: Duration = Duration::from_millis(200);
 /// The wait in a sender's queue is rounded down to this, so that a burst needs few timers.
 const GRAIN: u128 = 500;
+const UDP_HEADER: usize = 8;
 
 impl Path {
     /// When the sender really sends it.
@@ -19,7 +20,8 @@ impl Path {
         if conditions.cut_out || conditions.blocks_udp || fastrand::f64() < conditions.loss {
             return None;
         }
-        let queued = Duration::from_micros(((passed - now).as_micros() / GRAIN * GRAIN) as u64);
+        let queued = passed - now + self.squeeze(&conditions, bytes + UDP_HEADER)?;
+        let queued = Duration::from_micros((queued.as_micros() / GRAIN * GRAIN) as u64);
         let is_far = self.is_delayed_on_arrival(Lane::Live);
         Some(now + queued + if is_far { Duration::ZERO } else { conditions.travel() })
     }
@@ -28,8 +30,9 @@ impl Path {
     pub fn arrival(&self, bytes: usize, now: Instant, age: Duration) -> Option<Instant> {
         let (passed, conditions) = self.enqueue(|state| &mut state.receiving, bytes, now)?;
         let is_far = self.is_delayed_on_arrival(Lane::Live);
-        let travel = if is_far { conditions.travel().saturating_sub(age) } else { Duration::ZERO };
-        (!conditions.blocks_udp).then(|| super::bandwidth::turn(passed, now) + travel)
+        let travel = if is_far { conditions.travel() } else { Duration::ZERO };
+        let arrives = super::bandwidth::turn(passed, now) + travel;
+        (!conditions.blocks_udp).then(|| arrives.checked_sub(age).unwrap_or(now))
     }
 
     /// When to send the answer to one that arrives at `due`. Its receiver adds no delay.

@@ -6,9 +6,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+use super::queues::Neck;
+
 /// The longest delay or jitter, in milliseconds.
 const MAX_MS: f64 = 60_000.0;
 const MIN_MBIT: f64 = 0.1;
+pub(super) const MOST_BOTTLENECKS: usize = 256;
 /// A hundred years, in milliseconds.
 const MAX_OFFSET_MS: u64 = 100 * 366 * 86_400_000;
 
@@ -36,6 +39,8 @@ pub struct LinksFile {
     pub wan_mbit: f64,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub cuts: Vec<Cut>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub bottlenecks: Vec<Bottleneck>,
     /// Added to a node's wall clock, by node name.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub clock_offset_ms: BTreeMap<String, i64>,
@@ -63,6 +68,27 @@ pub struct Cut {
     pub one_way: bool,
 }
 
+/// The one link through which a region or a node reaches the rest. All that crosses it shares one
+/// queue each way, whoever sends it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Bottleneck {
+    /// A region or a node.
+    pub at: String,
+    /// Each way. 0 means no cap.
+    pub mbit: f64,
+    /// A packet that would wait longer is dropped.
+    pub queue_ms: f64,
+    /// Packets lost each way, however empty the link is.
+    pub loss_percent: f64,
+}
+
+impl Default for Bottleneck {
+    fn default() -> Self {
+        Bottleneck { at: String::new(), mbit: 0.0, queue_ms: 100.0, loss_percent: 0.0 }
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct InvalidLinks(String);
@@ -86,6 +112,7 @@ impl Default for LinksFile {
             link_mbit: meshrow_geo::LINK_MBIT,
             wan_mbit: meshrow_geo::WAN_MBIT,
             cuts: Vec::new(),
+            bottlenecks: Vec::new(),
             clock_offset_ms: BTreeMap::new(),
             places: BTreeMap::new(),
         }
@@ -109,19 +136,28 @@ impl LinksFile {
     fn check(&self) -> Result<(), InvalidLinks> {
         let require =
             |ok: bool, message: String| if ok { Ok(()) } else { Err(InvalidLinks(message)) };
+        let of_bottlenecks = self.bottlenecks.iter().flat_map(|it| {
+            [("queue_ms", it.queue_ms, MAX_MS), ("loss_percent", it.loss_percent, 100.0)]
+        });
         for (key, value, most) in [
             ("delay_scale", self.delay_scale, 100.0),
             ("unknown_delay_ms", self.unknown_delay_ms, MAX_MS),
             ("jitter_ms", self.jitter_ms, MAX_MS),
             ("loss_percent", self.loss_percent, 100.0),
             ("local_loss_percent", self.local_loss_percent, 100.0),
-        ] {
+        ]
+        .into_iter()
+        .chain(of_bottlenecks)
+        {
             require(
                 (0.0..=most).contains(&value),
                 format!("{key} is {value}; it must be from 0 to {most}"),
             )?;
         }
-        for (key, value) in [("link_mbit", self.link_mbit), ("wan_mbit", self.wan_mbit)] {
+        let rates = self.bottlenecks.iter().map(|it| ("mbit", it.mbit));
+        for (key, value) in
+            rates.chain([("link_mbit", self.link_mbit), ("wan_mbit", self.wan_mbit)])
+        {
             let message =
                 format!("{key} is {value}; it must be at least {MIN_MBIT}, or 0 for no cap");
             require(value == 0.0 || value >= MIN_MBIT, message)?;
@@ -131,6 +167,16 @@ impl LinksFile {
                 offset.unsigned_abs() <= MAX_OFFSET_MS,
                 format!("the clock offset of {node} is over 100 years"),
             )?;
+        }
+        let count = self.bottlenecks.len();
+        require(
+            count <= MOST_BOTTLENECKS,
+            format!("{count} bottlenecks are over {MOST_BOTTLENECKS}"),
+        )?;
+        for (index, Bottleneck { at, .. }) in self.bottlenecks.iter().enumerate() {
+            require(!at.is_empty(), "a bottleneck needs a region or a node in `at`".into())?;
+            let is_first = self.bottlenecks[..index].iter().all(|other| other.at != *at);
+            require(is_first, format!("{at} has two bottlenecks"))?;
         }
         let named = self.cuts.iter().all(|cut| !cut.from.is_empty() || !cut.to.is_empty());
         require(named, "a cut needs names in `from` or `to`".into())
@@ -143,6 +189,29 @@ impl LinksFile {
     pub(super) fn delay(&self, from: End, to: End) -> Duration {
         let unknown = Duration::from_secs_f64(self.unknown_delay_ms / 1000.0);
         meshrow_geo::delay(from.region, to.region).unwrap_or(unknown).mul_f64(self.delay_scale)
+    }
+
+    /// The capped bottlenecks on the way, in order, and the share of packets that get past the loss
+    /// of all bottlenecks.
+    pub(super) fn necks(&self, from: End, to: End) -> ([Option<Neck>; 4], f64) {
+        let (is_wan, mut passing) = (from.region != to.region, 1.0);
+        let names = [
+            Some(from.name),
+            is_wan.then_some(from.region),
+            is_wan.then_some(to.region),
+            Some(to.name),
+        ];
+        let necks = std::array::from_fn(|step| {
+            let index = self.bottlenecks.iter().position(|it| Some(&*it.at) == names[step])?;
+            let Bottleneck { mbit, queue_ms, loss_percent, .. } = self.bottlenecks[index];
+            passing *= 1.0 - loss_percent / 100.0;
+            (mbit > 0.0).then(|| Neck {
+                slot: 2 * index + step / 2,
+                bytes_a_second: mbit * 1e6 / 8.0,
+                longest_queue: Duration::from_secs_f64(queue_ms / 1000.0),
+            })
+        });
+        (necks, passing)
     }
 
     pub(super) fn is_cut(&self, from: End, to: End) -> bool {
@@ -205,6 +274,10 @@ mod tests {
             ("wan_mbit = -1", "wan_mbit"),
             ("los_percent = 1", "los_percent"),
             ("[[cuts]]", "a cut needs names"),
+            ("[[bottlenecks]]", "a bottleneck needs"),
+            ("bottlenecks = [{at = 'fra', queue_ms = -1}]", "queue_ms"),
+            ("bottlenecks = [{at = 'fra', mbit = 0.01}]", "mbit"),
+            ("bottlenecks = [{at = 'fra'}, {at = 'fra'}]", "fra has two"),
         ] {
             let error = LinksFile::parse(text).unwrap_err().to_string();
             assert!(error.contains(cause), "{text}: {error}");

@@ -3,7 +3,7 @@
 use std::{
     io,
     os::fd::OwnedFd,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -14,15 +14,25 @@ use tokio::{
     io::{AsyncWriteExt, Interest, unix::AsyncFd},
     net::tcp::WriteHalf,
     sync::{Semaphore, mpsc},
-    time::Instant,
+    time::{Instant, sleep_until},
 };
 
 use super::{Conditions, Path, bandwidth};
-use crate::{Lane, lock};
+use crate::{Lane, MAX_SEGMENT, governor::Valve, lock};
 
 /// Bytes in flight, like TCP's window. It covers 300 Mbit/s over the longest delay.
 const WINDOW: usize = 6 << 20;
-const PACKET: usize = 1448;
+/// What a kernel takes of a stream whose packets all vanish.
+const UNACKNOWLEDGED: usize = 256 << 10;
+/// A segment's data, and its header with the options.
+const PACKET: usize = MAX_SEGMENT as usize - 12;
+const TCP_HEADER: usize = 32;
+/// TCP starts with this many bytes in a round trip, and starts so again after this long a pause.
+const SLOW_START: (f64, Duration) = (10.0 * PACKET as f64, Duration::from_secs(1));
+/// It then presses on a bottleneck with this many times its rate, as BBR does when it probes.
+const PRESSURE: f64 = 1.25;
+/// The least time that TCP waits once a packet has been lost twice.
+const MIN_TIMEOUT: Duration = Duration::from_millis(200);
 /// The least time that TCP takes to send a lost packet again.
 const MIN_RECOVERY: Duration = Duration::from_millis(10);
 /// TCP's doubling waits are followed this far.
@@ -40,6 +50,9 @@ pub(crate) struct DelayLine<'a> {
     lane: Lane,
     flights: mpsc::UnboundedSender<InFlight>,
     window: Arc<Semaphore>,
+    valve: &'a Valve,
+    /// The bytes in a round trip that slow start allows, and when the next packet may go.
+    allowed: (f64, Instant),
 }
 
 impl<'a> DelayLine<'a> {
@@ -50,11 +63,13 @@ impl<'a> DelayLine<'a> {
         lane: Lane,
         mut writer: WriteHalf<'a>,
         stall: Duration,
+        valve: &'a Valve,
     ) -> io::Result<(Self, impl Future<Output = io::Result<()>> + 'a)> {
         let (flights, mut arrivals) = mpsc::unbounded_channel::<InFlight>();
         let window = Arc::new(Semaphore::new(WINDOW));
-        let (line, timer) =
-            (DelayLine { path, lane, flights, window: window.clone() }, FineTimer::new()?);
+        let allowed = (SLOW_START.0, Instant::now());
+        let line = DelayLine { path, lane, flights, window: window.clone(), valve, allowed };
+        let timer = FineTimer::new()?;
         let carrier = async move {
             // Taking records in order makes a late one hold up those behind it, as in TCP.
             while let Some(InFlight { due, record }) = arrivals.recv().await {
@@ -75,15 +90,56 @@ impl<'a> DelayLine<'a> {
         if let Ok(permit) = self.window.acquire_many(record.len() as u32).await {
             permit.forget();
         }
+        if WINDOW - self.window.available_permits() > UNACKNOWLEDGED {
+            // The carrier gives up if this lasts.
+            let _ = self.path.wait_while_cut(Duration::MAX).await;
+        }
+        let held = self.cross(record.len()).await;
         let now = Instant::now();
         let (sent, conditions) =
             self.path.reserve(|state| &mut state.sending, self.lane, record.len(), now);
-        let mut due = sent + travel_time(&conditions, record.len(), &mut fastrand::Rng::new());
+        let mut due =
+            sent + held + travel_time(&conditions, record.len(), &mut fastrand::Rng::new());
         if self.path.is_delayed_on_arrival(self.lane) {
             due = due - conditions.delay - NOT_WORTH_A_TIMER;
         }
         let _ = self.flights.send(InFlight { due, record });
         bandwidth::wait_for_turn(sent, now).await;
+    }
+
+    /// Sends a record's packets into the bottlenecks, as fast as TCP would and the valve allows.
+    /// Returns how much longer they are held there.
+    async fn cross(&mut self, mut bytes: usize) -> Duration {
+        let mut passed = Instant::now();
+        while bytes > 0 {
+            let (conditions, (allowed, next)) = (self.path.conditions(), &mut self.allowed);
+            let (now, round_trip) = (Instant::now(), (2 * conditions.delay).max(MIN_RECOVERY));
+            if now > *next + SLOW_START.1 {
+                *allowed = SLOW_START.0;
+            }
+            let necks =
+                conditions.necks.iter().flatten().map(|neck| PRESSURE * neck.bytes_a_second);
+            let most = necks.reduce(f64::min).map(|it| it.min(*allowed / round_trip.as_secs_f64()));
+            let Some(rate) = most.into_iter().chain(self.valve.limit()).reduce(f64::min) else {
+                self.valve.crossed.fetch_add(bytes as u64, Relaxed);
+                break;
+            };
+            if *next > now + bandwidth::LOOKAHEAD {
+                sleep_until(*next - bandwidth::LOOKAHEAD / 2).await;
+                continue;
+            }
+            let packet = bytes.min(PACKET);
+            *next = now.max(*next) + Duration::from_secs_f64(packet as f64 / rate);
+            match self.path.squeeze(&conditions, packet + TCP_HEADER) {
+                Some(held) => {
+                    (bytes, passed) = (bytes - packet, passed.max(now + held));
+                    *allowed += packet as f64;
+                    self.valve.crossed.fetch_add(packet as u64, Relaxed);
+                }
+                None => passed = passed.max(now + round_trip),
+            }
+        }
+        passed.saturating_duration_since(Instant::now())
     }
 }
 
@@ -98,7 +154,8 @@ fn travel_time(conditions: &Conditions, bytes: usize, rng: &mut fastrand::Rng) -
         if rng.f64() >= chance {
             break;
         }
-        time += (4 * conditions.delay).max(MIN_RECOVERY) * (1 << retry);
+        let least = if retry == 0 { MIN_RECOVERY } else { MIN_TIMEOUT / 2 };
+        time += (4 * conditions.delay).max(least) * (1 << retry);
         chance = loss;
     }
     time
@@ -154,6 +211,7 @@ mod tests {
             cut_out: false,
             cut_in: false,
             blocks_udp: false,
+            necks: [None; 4],
         };
         let mut rng = fastrand::Rng::with_seed(1);
         for (bytes, expected) in [(100, 800..1200), (10 * PACKET, 9000..10_200)] {

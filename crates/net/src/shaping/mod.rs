@@ -4,11 +4,11 @@
 //! it would have arrived, and then writes it to the real socket. Live frames between regions serve the
 //! distance's own delay in the receiver instead, so that a relay's copies leave together, as they really do.
 
-pub(crate) mod arrival;
 mod bandwidth;
 mod datagrams;
 mod file;
 mod line;
+mod queues;
 
 use std::{
     fmt, fs, io,
@@ -19,16 +19,19 @@ use std::{
 
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-pub use file::{Cut, InvalidLinks, LinksFile};
+pub use file::{Bottleneck, Cut, InvalidLinks, LinksFile};
 pub(crate) use line::DelayLine;
 pub use line::FineTimer;
 
 use crate::{Lane, handshake::Identity, lock};
 use bandwidth::Port;
+use queues::{Neck, Queues};
 
 /// A node reads the file again when it needs it and its copy is this old. So a change governs everything sent
 /// this long after it, and an idle node does no polling.
 pub const REFRESH: Duration = Duration::from_millis(50);
+
+const IP_HEADER: usize = 20;
 
 /// One node's view of a links file.
 #[derive(Clone)]
@@ -49,6 +52,8 @@ struct State {
     read_at: Instant,
     sending: Port,
     receiving: Port,
+    /// Opened when a packet first meets a bottleneck.
+    queues: Option<io::Result<Queues>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -70,6 +75,7 @@ struct Conditions {
     cut_out: bool,
     cut_in: bool,
     blocks_udp: bool,
+    necks: [Option<Neck>; 4],
 }
 
 impl Links {
@@ -88,6 +94,7 @@ impl Links {
             read_at: now,
             sending: Port::new(now),
             receiving: Port::new(now),
+            queues: None,
         };
         let own = Identity { name: name.into(), region: region.into() };
         Ok(Links(Arc::new(Inner { path, own, state: Mutex::new(state) })))
@@ -139,15 +146,18 @@ impl State {
         let file = &self.file;
         let (own, peer) = (file.end(&own.name, &own.region), file.end(&peer.name, &peer.region));
         let wan = own.region != peer.region;
+        let (necks, passing) = file.necks(own, peer);
+        let loss = if wan { file.loss_percent } else { file.local_loss_percent } / 100.0;
         Conditions {
             delay: file.delay(own, peer),
             jitter: Duration::from_secs_f64(if wan { file.jitter_ms / 1000.0 } else { 0.0 }),
-            loss: if wan { file.loss_percent } else { file.local_loss_percent } / 100.0,
+            loss: 1.0 - (1.0 - loss) * passing,
             link_mbit: file.link_mbit,
             wan_mbit: wan.then_some(file.wan_mbit),
             cut_out: file.is_cut(own, peer),
             cut_in: file.is_cut(peer, own),
             blocks_udp: file.block_udp,
+            necks,
         }
     }
 }
@@ -215,6 +225,20 @@ impl Path {
         let (done, conditions) = self.reserve(|state| &mut state.receiving, Lane::Live, bytes, now);
         let queued = bandwidth::turn(done, now) - now;
         now + queued + conditions.delay.saturating_sub(age)
+    }
+
+    /// How long the bottlenecks hold a packet with so many bytes above IP, unless one drops it.
+    fn squeeze(&self, conditions: &Conditions, bytes: usize) -> Option<Duration> {
+        conditions.necks.iter().flatten().try_fold(Duration::ZERO, |waited, neck| {
+            let (mut state, path) = (self.links.state(), &self.links.0.path);
+            let open = || {
+                Queues::beside(path).inspect_err(|error| {
+                    tracing::error!(path = %path.display(), %error, "cannot share the bottlenecks' queues, so they drop everything");
+                })
+            };
+            let queues = state.queues.get_or_insert_with(open).as_ref().ok()?;
+            Some(waited + queues.pass(*neck, bytes + IP_HEADER, waited)?)
+        })
     }
 
     /// Whether the receiver adds the distance's delay, in [`Self::due`].

@@ -1,10 +1,11 @@
-//! When bytes reached this machine, by the kernel's stamp, however late they are read.
+//! What only the kernel knows or does, and no library here offers: when bytes reached this machine,
+//! however late they are read, and how a connection is getting on.
 #![allow(unsafe_code)]
 
 use std::{
     io,
     net::TcpStream,
-    os::fd::AsRawFd,
+    os::fd::{AsRawFd, RawFd},
     time::{Duration, SystemTime},
 };
 
@@ -37,12 +38,54 @@ pub fn have_stamped(socket: &impl AsRawFd) -> io::Result<()> {
     set_option::<libc::c_int>(socket, libc::SO_TIMESTAMPNS, &1)
 }
 
-/// Sets a socket option that no library here offers.
+/// A connection whose socket someone else owns, and must keep open while this is used.
+#[derive(Clone, Copy)]
+pub struct Connection(pub RawFd);
+
+impl Connection {
+    /// Holds it to so many bytes a second. A kernel that cannot leaves it unpaced.
+    pub fn pace(self, limit: Option<f64>) {
+        let limit = limit.map_or(u32::MAX, |limit| limit as u32);
+        let _ = set_option(&self.0, libc::SO_MAX_PACING_RATE, &limit);
+    }
+
+    /// How long its peer may take none of its bytes. This applies to a stall that has begun, too.
+    pub fn set_patience(self, patience: Duration) {
+        let millis = patience.as_millis() as libc::c_uint;
+        let _ = set_option_at(&self.0, libc::IPPROTO_TCP, libc::TCP_USER_TIMEOUT, &millis);
+    }
+
+    /// The bytes that its peer has acknowledged, and whether any are still to be.
+    pub fn progress(self) -> (u64, bool) {
+        // SAFETY: it is a plain C structure, for which all zeros is valid.
+        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+        let (value, mut size) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
+        // SAFETY: `value` points to `size` writable bytes. A failure leaves them zero.
+        unsafe {
+            libc::getsockopt(self.0, libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut size)
+        };
+        (info.tcpi_bytes_acked, info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0)
+    }
+}
+
+/// Keeps TCP from doubling its wait after each loss, while only a few packets are on their way.
+pub fn retry_steadily(socket: &impl AsRawFd) -> io::Result<()> {
+    set_option_at::<libc::c_int>(socket, libc::IPPROTO_TCP, libc::TCP_THIN_LINEAR_TIMEOUTS, &1)
+}
+
 pub fn set_option<T>(socket: &impl AsRawFd, name: libc::c_int, value: &T) -> io::Result<()> {
+    set_option_at(socket, libc::SOL_SOCKET, name, value)
+}
+
+fn set_option_at<T>(
+    socket: &impl AsRawFd,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: &T,
+) -> io::Result<()> {
     let (value, size) = (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
     // SAFETY: `value` points to `size` readable bytes.
-    let outcome =
-        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, name, value, size) };
+    let outcome = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, size) };
     if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 

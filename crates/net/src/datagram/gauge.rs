@@ -1,0 +1,210 @@
+//! Tells a lossy path from a full one, which need opposite cures.
+//!
+//! A full link delays datagrams before it drops any. So loss without a queue is the path's own, and
+//! copies hide it. Loss with a queue is answered by sending less.
+//!
+//! The classes give way in turn as a queue grows, which needs no word between the senders that share
+//! it: spare copies and bulk at 25 ms, copies of small writes at 50, and small writes themselves only
+//! after a whole second of loss.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::report::QUEUED;
+use crate::pace::Pace;
+
+const NO_SPARES: Duration = Duration::from_millis(25);
+const NO_COPIES: Duration = Duration::from_millis(50);
+/// A queue this long is too full even if it drops nothing.
+const BLOATED: Duration = Duration::from_millis(200);
+/// How long a report on the queue counts. Spare copies get none while they are being dropped.
+const QUEUE_LIFE: Duration = Duration::from_millis(250);
+/// Loss is averaged with a weight that halves after this many datagrams, or this long.
+const HALF_LIFE: (f32, f32) = (128.0, 4.0);
+/// A path with this much loss of its own is lossy.
+const LOSSY: f32 = 0.025;
+/// A frame is copied until it is no likelier than this to need sending again.
+const RISK: f32 = 0.01;
+const MOST_COPIES: i32 = 5;
+/// Over a shorter round trip, several more tries cost less time than anyone notices.
+const WORTH_COPIES: Duration = Duration::from_millis(20);
+/// A link that polices its rate drops without a queue, and copies would drive its loss up without
+/// end. So this much loss counts as congestion in any case, for this long.
+const OVERWHELMING: (f32, Duration) = (0.5, Duration::from_secs(2));
+/// The rate is judged in rounds of at least this long, and this many datagrams.
+const ROUND: (Duration, u64) = (Duration::from_millis(250), 16);
+/// The first cut comes after this many strained rounds, when all else has had time to give way.
+const ENDURED: u32 = 4;
+
+/// What a report shows of the datagrams since the last one.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sample {
+    pub sent: u64,
+    /// One that was overtaken counts as lost, and is made up for in the next sample.
+    pub lost: i64,
+    pub bytes: usize,
+    pub queue: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Loss {
+    sent: f32,
+    lost: f32,
+}
+
+impl Loss {
+    fn add(&mut self, sample: Sample, elapsed: Duration) {
+        let kept =
+            0.5f32.powf(sample.sent as f32 / HALF_LIFE.0 + elapsed.as_secs_f32() / HALF_LIFE.1);
+        self.sent = self.sent * kept + sample.sent as f32;
+        self.lost = self.lost * kept + sample.lost as f32;
+    }
+
+    /// One loss proves nothing.
+    fn rate(&self) -> f32 {
+        ((self.lost - 1.0) / (self.sent + 4.0)).max(0.0)
+    }
+}
+
+pub(super) struct Gauge {
+    all: Loss,
+    /// Of the datagrams that met no queue.
+    unqueued: Loss,
+    queue: Duration,
+    reported_at: Instant,
+    queued_until: Instant,
+    overwhelmed_until: Instant,
+    /// When it began, and its sums, with its shortest queue.
+    round: (Instant, Option<Sample>),
+    strained_rounds: u32,
+    /// The most bytes a second that the path has delivered since it was last found full.
+    ceiling: f64,
+    /// The bytes a second that were delivered, and the loss, as this run of cuts began.
+    before_cuts: Option<(f64, f32)>,
+    pace: Pace,
+}
+
+impl Gauge {
+    pub fn new(now: Instant) -> Gauge {
+        Gauge {
+            all: Loss::default(),
+            unqueued: Loss::default(),
+            queue: Duration::ZERO,
+            reported_at: now,
+            queued_until: now,
+            overwhelmed_until: now,
+            round: (now, None),
+            strained_rounds: 0,
+            ceiling: 0.0,
+            before_cuts: None,
+            pace: Pace::default(),
+        }
+    }
+
+    pub fn add(&mut self, sample: Sample, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.reported_at, now);
+        let has_queued =
+            std::mem::replace(&mut self.queue, sample.queue).max(sample.queue) >= QUEUED;
+        if sample.queue >= QUEUED {
+            self.queued_until = now + QUEUE_LIFE;
+        }
+        self.all.add(sample, elapsed);
+        if self.all.sent > HALF_LIFE.0 / 2.0 && self.all.rate() > OVERWHELMING.0 {
+            (self.overwhelmed_until, self.unqueued) = (now + OVERWHELMING.1, Loss::default());
+        } else if !has_queued && !self.is_overwhelmed(now) && !self.is_over_ceiling() {
+            self.unqueued.add(sample, elapsed);
+        }
+        let sums = self.round.1.map_or(sample, |sums| Sample {
+            sent: sums.sent + sample.sent,
+            lost: sums.lost + sample.lost,
+            bytes: sums.bytes + sample.bytes,
+            queue: sums.queue.min(sample.queue),
+        });
+        self.round.1 = Some(sums);
+        if now >= self.round.0 + ROUND.0 && sums.sent >= ROUND.1 {
+            let (began, _) = std::mem::replace(&mut self.round, (now, None));
+            self.judge(sums, now - began, now);
+        }
+    }
+
+    fn judge(&mut self, round: Sample, length: Duration, now: Instant) {
+        let loss = (round.lost as f32 / round.sent as f32).clamp(0.0, 1.0);
+        let sent = round.bytes as f64 / length.as_secs_f64();
+        let carried = sent * f64::from(1.0 - loss);
+        let is_dropping = loss > 1.5 * self.own_loss() + 0.08;
+        let is_full = round.queue >= QUEUED || self.is_overwhelmed(now);
+        self.ceiling = self.ceiling.max(carried);
+        if round.queue < BLOATED && !(is_dropping && (is_full || self.is_over_ceiling())) {
+            (self.strained_rounds, self.before_cuts) = (0, None);
+            return self.pace.ease(sent, now);
+        }
+        // If sending far less than was delivered cures nothing, the loss is the path's own after all.
+        let is_in_vain = |(delivered, lost)| sent < 0.7 * delivered && loss > 0.7 * lost;
+        if round.queue < BLOATED
+            && !self.is_overwhelmed(now)
+            && self.before_cuts.is_some_and(is_in_vain)
+        {
+            (self.unqueued, self.pace) = (self.all, Pace::default());
+            (self.strained_rounds, self.before_cuts) = (0, None);
+            return;
+        }
+        self.strained_rounds += 1;
+        if self.strained_rounds >= ENDURED || self.pace.rate().is_some() {
+            self.ceiling = if is_full { carried } else { self.ceiling };
+            self.before_cuts.get_or_insert((carried, loss));
+            self.pace.cut(carried, 0.9, now);
+        }
+    }
+
+    /// Whether more is being sent than the path has been seen to deliver. Loss then needs no queue to
+    /// count as congestion.
+    fn is_over_ceiling(&self) -> bool {
+        self.pace.rate().is_some_and(|rate| rate > self.ceiling)
+    }
+
+    /// The share of datagrams that the path loses though it is not full.
+    pub fn own_loss(&self) -> f32 {
+        self.unqueued.rate().min(self.all.rate())
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.own_loss() > LOSSY
+    }
+
+    pub fn is_overwhelmed(&self, now: Instant) -> bool {
+        now < self.overwhelmed_until
+    }
+
+    pub fn is_queued(&self, now: Instant) -> bool {
+        now < self.queued_until
+    }
+
+    /// How long datagrams wait on the way, if a recent report has said.
+    pub fn queue(&self, now: Instant) -> Option<Duration> {
+        (now < self.reported_at + QUEUE_LIFE).then_some(self.queue)
+    }
+
+    /// The bytes a second to which small writes are held.
+    pub fn rate(&self) -> Option<f64> {
+        self.pace.rate()
+    }
+
+    pub fn has_room_for_spares(&self, now: Instant) -> bool {
+        self.is_shorter_than(NO_SPARES, now)
+    }
+
+    /// How often to send each datagram of a frame that has so many.
+    pub fn copies(&self, parts: usize, round_trip: Duration, now: Instant) -> u8 {
+        if !self.is_lossy() || round_trip < WORTH_COPIES || !self.is_shorter_than(NO_COPIES, now) {
+            return 1;
+        }
+        // No number of copies that a link can bear would spare a long frame a second try.
+        let risk = |copies| self.own_loss().powi(copies) * parts.min(2) as f32;
+        (1..MOST_COPIES).find(|copies| risk(*copies) <= RISK).unwrap_or(MOST_COPIES) as u8
+    }
+
+    fn is_shorter_than(&self, queue: Duration, now: Instant) -> bool {
+        self.queue(now).is_none_or(|it| it < queue) && !self.is_overwhelmed(now)
+    }
+}

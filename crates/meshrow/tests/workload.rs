@@ -147,6 +147,17 @@ fn plays_the_bad_hour(shape: &str) {
 }
 
 #[test]
+fn larkspan_passes_every_check_on_bad_links() {
+    let figures = checked_run(
+        "bad-hour --phases loss,thin,cut,flap --seed 1 --nodes 6 --regions 3 --rows 4k --rate 500 \
+         --read-rate 50 --no-strict --warmup 0 --phase-secs 2.5 --thin-mbit 0.5",
+    );
+    for name in ["loss", "thin", "cut", "flap"] {
+        assert!(figures["bad_hour"][name]["small"]["lag_ms"]["p99"].is_number(), "{name}");
+    }
+}
+
+#[test]
 fn larkspan_passes_every_check_through_the_bad_hour() {
     plays_the_bad_hour("larkspan");
 }

@@ -60,6 +60,20 @@ pub enum Phase {
     Death,
     /// The fleet splits into --sides, which make --gap changes to the same rows
     Split,
+    /// One region loses --loss-percent of its packets
+    Loss,
+    /// One region's nodes share a link of --thin-mbit
+    Thin,
+    /// Two regions cannot reach each other, but the others reach both
+    Cut,
+    /// That cut comes and goes every 2 s
+    Flap,
+}
+
+impl Phase {
+    pub(crate) fn is_bad_link(self) -> bool {
+        matches!(self, Self::Loss | Self::Thin | Self::Cut | Self::Flap)
+    }
 }
 
 /// A value as the command line spells it.
@@ -167,10 +181,10 @@ pub struct Options {
     #[arg(long, value_name = "AT", default_value = "10", value_parser = seconds)]
     #[arg(help_heading = "Catch-up")]
     pub back_at: f64,
-    /// The phases to play, which keep this order [default: all]
+    /// The phases to play, which keep this order [default: calm to split]
     #[arg(long, value_enum, value_delimiter = ',', help_heading = "Bad hour")]
     pub phases: Vec<Phase>,
-    /// Seconds of calm, of each burst and of the retries
+    /// Seconds of calm, of each burst or bad link, and of the retries
     #[arg(long, value_name = "SECS", default_value = "10", value_parser = seconds)]
     #[arg(help_heading = "Bad hour")]
     pub phase_secs: f64,
@@ -188,6 +202,14 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..))]
     #[arg(help_heading = "Bad hour")]
     pub sides: u16,
+    /// Packets that the lossy region loses each way
+    #[arg(long, value_name = "PERCENT", default_value = "20", value_parser = rate)]
+    #[arg(help_heading = "Bad hour")]
+    pub loss_percent: f64,
+    /// The thin region's link; with three regions, one copy of the usual writes takes about 2.7
+    #[arg(long, value_name = "MBIT", default_value = "3.5", value_parser = rate)]
+    #[arg(help_heading = "Bad hour")]
+    pub thin_mbit: f64,
     /// Small writes a second from each node
     #[arg(long, value_name = "RATE", default_value = "20", value_parser = rate)]
     #[arg(help_heading = "Bad hour")]
@@ -221,6 +243,8 @@ impl Options {
                 self.peak_rate.is_none_or(|rate| rate >= 1.0),
                 "--peak-rate must be at least 1"
             );
+            ensure!(self.loss_percent < 100.0, "--loss-percent must be below 100");
+            ensure!(self.thin_mbit >= 0.1, "--thin-mbit must be at least 0.1");
         } else {
             ensure!(
                 self.phases.is_empty() && !self.beside_sqlite,
@@ -242,7 +266,8 @@ impl Options {
     /// The phases of the bad hour to play, in order.
     pub(crate) fn chosen_phases(&self) -> Vec<Phase> {
         let all = Phase::value_variants().iter().copied();
-        all.filter(|phase| self.phases.is_empty() || self.phases.contains(phase)).collect()
+        let is_usual = |phase: &Phase| self.phases.is_empty() && !phase.is_bad_link();
+        all.filter(|phase| is_usual(phase) || self.phases.contains(phase)).collect()
     }
 
     /// A time in the options as a time from the start of the streams.

@@ -87,6 +87,10 @@ impl StandIn {
             Action::PartitionOneWay => cut(true),
             Action::Heal => Verb::Heal,
         };
+        self.run(verb)
+    }
+
+    pub fn run(&self, verb: Verb) -> Result<()> {
         self.0.run(verb).map(drop)
     }
 }

@@ -18,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use meshrow_net::shaping::{Cut, LinksFile, REFRESH};
+use meshrow_net::shaping::{Bottleneck, Cut, LinksFile, REFRESH};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -36,6 +36,7 @@ const MAX_REQUEST: u64 = 1 << 20;
 pub enum Verb {
     List,
     Cut(Cut),
+    Bottleneck(Bottleneck),
     Heal,
     Links(LinkSettings),
     Skew {
@@ -143,7 +144,11 @@ fn carry_out(supervisor: &Supervisor, verb: Verb) -> Result<Outcome> {
     let (indices, wait) = match verb {
         Verb::List => (supervisor.with(|roster| Ok(roster.all()))?, None),
         Verb::Cut(cut) => (add_cut(supervisor, cut)?, None),
-        Verb::Heal => (shape(supervisor, |links| links.cuts.clear()).map(|()| Vec::new())?, None),
+        Verb::Bottleneck(link) => (add_bottleneck(supervisor, link)?, None),
+        Verb::Heal => {
+            shape(supervisor, |links| (links.cuts, links.bottlenecks) = Default::default())?;
+            (Vec::new(), None)
+        }
         Verb::Links(settings) => {
             (shape(supervisor, |links| settings.apply(links)).map(|()| Vec::new())?, None)
         }
@@ -199,6 +204,16 @@ fn add_cut(supervisor: &Supervisor, cut: Cut) -> Result<Vec<usize>> {
     shape(supervisor, |links| {
         links.cuts.retain(|other| *other != cut);
         links.cuts.push(cut);
+    })?;
+    Ok(named)
+}
+
+fn add_bottleneck(supervisor: &Supervisor, link: Bottleneck) -> Result<Vec<usize>> {
+    let named = supervisor.with(|roster| roster.layout().select(std::slice::from_ref(&link.at)))?;
+    // Each has its queue by its place in the list, so the others keep theirs.
+    shape(supervisor, |links| match links.bottlenecks.iter_mut().find(|it| it.at == link.at) {
+        Some(earlier) => *earlier = link,
+        None => links.bottlenecks.push(link),
     })?;
     Ok(named)
 }

@@ -39,7 +39,7 @@ use anyhow::{Context, Result};
 pub use control::{Outcome, Verb};
 pub use cores::Cores;
 pub use manifest::{Manifest, Node, NodeState};
-pub use meshrow_net::shaping::{Cut, LinksFile};
+pub use meshrow_net::shaping::{Bottleneck, Cut, LinksFile};
 pub use network::LinkSettings;
 pub use probe::health;
 
@@ -168,7 +168,12 @@ impl Fleet {
         self.run(Verb::Cut(cut))
     }
 
-    /// Ends every cut.
+    /// Puts a region or a node behind one shared link, in place of any that it had.
+    pub fn bottleneck(&self, link: Bottleneck) -> Result<Outcome> {
+        self.run(Verb::Bottleneck(link))
+    }
+
+    /// Ends every cut and bottleneck.
     pub fn heal(&self) -> Result<Outcome> {
         self.run(Verb::Heal)
     }

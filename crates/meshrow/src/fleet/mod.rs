@@ -7,7 +7,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::{Subcommand, ValueEnum};
-use meshrow_fleet::{Cut, Fleet, LinkSettings, Verb, split_names};
+use meshrow_fleet::{Bottleneck, Cut, Fleet, LinkSettings, Verb, split_names};
 
 const DEFAULT_DIR: &str = "meshrow-fleet";
 
@@ -42,7 +42,21 @@ enum Command {
         #[arg(long, value_name = "WAY", num_args = 0..=1, require_equals = true, default_missing_value = "out")]
         one_way: Option<Way>,
     },
-    /// End every partition
+    /// Put a region or a node behind one link, which all of its traffic shares
+    Bottleneck {
+        /// A region or a node
+        name: String,
+        /// What the link carries each way; 0 for no cap
+        #[arg(long, default_value_t = 0.0)]
+        mbit: f64,
+        /// It drops a packet that would wait longer than this many milliseconds
+        #[arg(long, value_name = "MS", default_value_t = Bottleneck::default().queue_ms)]
+        queue: f64,
+        /// Packets that it loses each way, however empty it is
+        #[arg(long, value_name = "PERCENT", default_value_t = 0.0)]
+        loss: f64,
+    },
+    /// End every partition and bottleneck
     Heal,
     /// End nodes with SIGKILL
     Kill(Names),
@@ -136,6 +150,9 @@ pub fn run(Args { dir, command }: Args) -> Result<()> {
         Command::List { json } => return report::list(&Fleet::attach(dir)?, json),
         Command::Partition { names, from, one_way } => {
             Verb::Cut(cut(&names.list(), from.as_deref(), one_way)?)
+        }
+        Command::Bottleneck { name, mbit, queue, loss } => {
+            Verb::Bottleneck(Bottleneck { at: name, mbit, queue_ms: queue, loss_percent: loss })
         }
         Command::Heal => Verb::Heal,
         Command::Kill(names) => Verb::Kill(names.list()),

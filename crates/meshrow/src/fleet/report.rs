@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::Result;
-use meshrow_fleet::{Cut, Fleet, LinksFile, Manifest, Node, NodeState, Outcome, Verb};
+use meshrow_fleet::{Bottleneck, Cut, Fleet, LinksFile, Manifest, Node, NodeState, Outcome, Verb};
 
 pub fn list(fleet: &Fleet, json: bool) -> Result<()> {
     let nodes = fleet.nodes()?;
@@ -28,7 +28,7 @@ pub fn outcome(fleet: &Fleet, verb: &Verb, outcome: &Outcome) -> Result<()> {
     };
     print(&match verb {
         Verb::Cut(_) | Verb::Heal => cuts(&fleet.links()?),
-        Verb::Links(_) => conditions(&fleet.links()?),
+        Verb::Links(_) | Verb::Bottleneck(_) => conditions(&fleet.links()?),
         Verb::Skew { .. } => clocks(&fleet.links()?),
         _ => outcome.nodes.iter().map(line).collect(),
     })
@@ -55,8 +55,12 @@ fn conditions(links: &LinksFile) -> String {
     let cap = |mbit: f64| if mbit == 0.0 { "no cap".into() } else { format!("{mbit} Mbit/s") };
     let LinksFile { delay_scale, jitter_ms, loss_percent, .. } = links;
     let (link, wan) = (cap(links.link_mbit), cap(links.wan_mbit));
+    let line = |Bottleneck { at, mbit, queue_ms, loss_percent }: &Bottleneck| {
+        format!("Bottleneck at {at}: {}, queue {queue_ms} ms, loss {loss_percent}%.\n", cap(*mbit))
+    };
+    let bottlenecks: String = links.bottlenecks.iter().map(line).collect();
     format!(
-        "Links: delays x{delay_scale}, {link}; between regions {wan}, jitter {jitter_ms} ms, loss {loss_percent}%.\n"
+        "Links: delays x{delay_scale}, {link}; between regions {wan}, jitter {jitter_ms} ms, loss {loss_percent}%.\n{bottlenecks}"
     )
 }
 

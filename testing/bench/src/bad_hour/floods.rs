@@ -103,7 +103,7 @@ impl Scene<'_> {
         Ok(Trouble { excuse, ..self.converge(writes, healed).await? })
     }
 
-    fn usual_end(&self) -> Duration {
+    pub(super) fn usual_end(&self) -> Duration {
         self.at + Duration::from_secs_f64(self.run.options.phase_secs)
     }
 
@@ -117,7 +117,7 @@ impl Scene<'_> {
     }
 
     /// Waits until every node holds all that has been acknowledged, and times that from `since`.
-    async fn converge(&self, writes: Vec<Record>, since: Duration) -> Result<Trouble> {
+    pub(super) async fn converge(&self, writes: Vec<Record>, since: Duration) -> Result<Trouble> {
         sleep_until(self.run.start + since).await;
         self.run.fleet.fence(Instant::now() + PATIENCE).await?;
         let converge = self.run.now() - since;

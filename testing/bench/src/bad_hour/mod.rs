@@ -4,6 +4,7 @@
 
 mod floods;
 mod large;
+mod links;
 mod staging;
 
 use std::ops::Range;
@@ -136,6 +137,11 @@ impl BadHour {
             "--beside-sqlite and the phases death and split need a stand-in fleet (--dir or --nodes)"
         );
         ensure!(
+            fleet.stand_in.is_some() && fleet.regions().len() > 2
+                || !phases.iter().any(|phase| phase.is_bad_link()),
+            "the phases loss, thin, cut and flap need a stand-in fleet of at least three regions"
+        );
+        ensure!(
             !splits || nodes >= options.sides.into(),
             "--sides is {}, but there are only {nodes} nodes",
             options.sides
@@ -188,6 +194,10 @@ impl BadHour {
                 Phase::Retries => scene.retries().await,
                 Phase::Death => scene.death().await,
                 Phase::Split => scene.split().await,
+                Phase::Loss => scene.loss().await,
+                Phase::Thin => scene.thin().await,
+                Phase::Cut => scene.cut().await,
+                Phase::Flap => scene.flap().await,
                 Phase::Index => scene.index(&self.staged.main).await,
                 Phase::Backfill | Phase::Delete => {
                     scene.large(&self.staged.statements[&phase]).await

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use futures_util::future::{OptionFuture, join_all};
 use meshrow_api::Relay;
+use meshrow_fleet::Verb;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -35,6 +36,7 @@ struct Damage {
     /// Nodes that are down, each with the action that brings it back.
     down: BTreeMap<usize, Action>,
     cut_off: BTreeSet<usize>,
+    has_bad_links: bool,
 }
 
 pub(crate) struct Injector {
@@ -98,7 +100,8 @@ impl Injector {
     }
 
     pub async fn undo(&self) -> Result<()> {
-        if !self.damage.lock().await.cut_off.is_empty() {
+        let has_bad_links = self.damage.lock().await.has_bad_links;
+        if has_bad_links || !self.needing(Action::Heal).await.is_empty() {
             self.act(Action::Heal, &[]).await?;
         }
         for action in [Action::Resume, Action::Start] {
@@ -145,6 +148,13 @@ impl Injector {
         Ok((nodes, Some(relays.len())))
     }
 
+    /// Makes links bad until the next [`Action::Heal`].
+    pub async fn spoil_links(&self, fault: Verb) -> Result<()> {
+        let stand_in = self.fleet.stand_in.clone().context("only a stand-in fleet takes faults")?;
+        self.damage.lock().await.has_bad_links = true;
+        spawn_blocking(move || stand_in.run(fault)).await?
+    }
+
     pub async fn act(&self, action: Action, nodes: &[usize]) -> Result<()> {
         if nodes.is_empty() && action != Action::Heal {
             return Ok(());
@@ -160,7 +170,7 @@ impl Injector {
             }
             Action::Start | Action::Resume => damage.down.retain(|node, _| !nodes.contains(node)),
             Action::Partition | Action::PartitionOneWay => damage.cut_off.extend(nodes),
-            Action::Heal => damage.cut_off.clear(),
+            Action::Heal => (damage.cut_off, damage.has_bad_links) = Default::default(),
         }
         if let Some(stand_in) = self.fleet.stand_in.clone() {
             let names: Vec<_> = nodes.iter().map(|&node| self.fleet.name(node).into()).collect();

@@ -293,37 +293,13 @@ impl<'a> EffectReader<'a> {
     }
 }
 
-/// Encodes a transaction of this one effect. Gives the length of all but its values: updates that
-/// agree in that much assign the same columns of one table.
-pub fn put_alone(out: &mut Vec<u8>, effect: &Effect) -> usize {
-    put_alone_with(out, effect, put_value)
-}
-
-/// The same in more bytes, which are quicker to write and to read.
-pub fn put_alone_plainly(out: &mut Vec<u8>, effect: &Effect) -> usize {
-    let put_word = |out: &mut Vec<u8>, tag, word: u64| {
-        out.push(tag);
-        out.extend_from_slice(&word.to_le_bytes());
-    };
-    put_alone_with(out, effect, |out, value| match value {
-        Value::Null => out.push(NULL),
-        Value::Integer(number) => put_word(out, SMALL_INTEGER - 1, zigzag(*number)),
-        Value::Real(number) => put_word(out, REAL, number.to_bits()),
-        Value::Text(bytes) => put_bytes(out, LONG_TEXT, bytes),
-        Value::Blob(bytes) => put_bytes(out, BLOB, bytes),
-    })
-}
-
-#[inline]
-fn put_alone_with(out: &mut Vec<u8>, effect: &Effect, put: impl Fn(&mut Vec<u8>, &Value)) -> usize {
-    let start = out.len();
+/// Encodes a transaction of this one effect.
+pub fn put_alone(out: &mut Vec<u8>, effect: &Effect) {
     if effect.op != Op::Update {
         put_knew(out, effect.knew);
     }
     put_shape(out, effect);
-    let head = out.len() - start;
-    values(effect).for_each(|value| put(out, value));
-    head
+    values(effect).for_each(|value| put_value(out, value));
 }
 
 /// Says what the inserts and deletes from here on knew. An effect must follow.

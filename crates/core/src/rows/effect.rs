@@ -52,10 +52,16 @@ pub struct Effect {
 
 /// An effect that borrows its cells, and whose table and key are known already.
 #[derive(Clone, Copy, Debug)]
-pub struct EffectRef<'a> {
+pub struct EffectRef<'a, V = ValueRef<'a>> {
     pub op: Op,
     pub knew: Knew,
-    pub cells: &'a [CellRef<'a>],
+    pub cells: &'a [(ColumnId, V)],
+}
+
+impl<'a> From<&'a Effect> for EffectRef<'a, Value> {
+    fn from(effect: &'a Effect) -> Self {
+        Self { op: effect.op, knew: effect.knew, cells: &effect.cells }
+    }
 }
 
 impl Effect {

@@ -90,7 +90,7 @@ impl Life {
         }
     }
 
-    fn era_of(&self, stamp: HlcTimestamp, effect: &Effect, own_pruned: Micros) -> HlcTimestamp {
+    fn era_of<V>(&self, stamp: HlcTimestamp, effect: &EffectRef<V>, own_pruned: Micros) -> HlcTimestamp {
         let none = HlcTimestamp::default();
         let era = match (effect.op, effect.knew) {
             (_, Knew::Own) => stamp,
@@ -173,15 +173,16 @@ impl RowVersions {
     ///
     /// `read` gives a cell of the live row, or `None` if its column is gone. It is called only when
     /// an insert or delete replaces a row whose updates may still count.
-    pub fn merge<E>(
+    pub fn merge<'a, V: Clone + Into<Value> + 'a, E>(
         &mut self,
         stamp: HlcTimestamp,
-        effect: &Effect,
+        effect: impl Into<EffectRef<'a, V>>,
         pruned: Micros,
         mut read: impl FnMut(ColumnId) -> Result<Option<Value>, E>,
     ) -> Result<Write, E> {
+        let effect = &effect.into();
         if effect.op == Op::Update {
-            return Ok(self.update(stamp, &effect.cells));
+            return Ok(self.update(stamp, effect.cells));
         }
         let (before, life) = (self.life, &mut self.life);
         let (era, inserts) = (before.era_of(stamp, effect, pruned), effect.op == Op::Insert);
@@ -214,7 +215,7 @@ impl RowVersions {
         Ok(if newer.is_empty() { Write::Whole } else { Write::Under(newer) })
     }
 
-    fn update(&mut self, stamp: HlcTimestamp, cells: &[Cell]) -> Write {
+    fn update<V: Clone + Into<Value>>(&mut self, stamp: HlcTimestamp, cells: &[(ColumnId, V)]) -> Write {
         let lost: Vec<ColumnId> =
             self.assigned.iter().filter(|(_, at)| *at > stamp).map(|(column, _)| *column).collect();
         let won = || cells.iter().filter(|(column, _)| !lost.contains(column));
@@ -225,14 +226,14 @@ impl RowVersions {
                 if shows {
                     self.hidden.retain(|(hidden, _)| hidden != column);
                 } else {
-                    set(&mut self.hidden, *column, value.clone());
+                    set(&mut self.hidden, *column, value.clone().into());
                 }
             }
         }
         match won().count() {
             count if count == 0 || !shows => Write::Nothing,
             count if count == cells.len() => Write::Whole,
-            _ => Write::Only(won().cloned().collect()),
+            _ => Write::Only(won().map(|(column, value)| (*column, value.clone().into())).collect()),
         }
     }
 

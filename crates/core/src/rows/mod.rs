@@ -17,7 +17,7 @@ mod varint;
 
 pub use codec::{
     DecodeError, EffectReader, EffectWriter, KeylessWriter, decode, encode, put_alone,
-    put_alone_plainly, put_knew,
+    put_knew,
 };
 pub use effect::{Cell, CellRef, ColumnId, Effect, EffectRef, Knew, Op, TableId};
 pub use long::LongValue;

@@ -84,7 +84,7 @@ impl Undoing {
         let (mut spool, mut places) = (Spool::new(dir), Places::default());
         for_each_row(&catalog, &entry.rows, |row, _, effect| {
             places.add(row, spool.len());
-            spool.append(|out| _ = put_alone(out, effect)).map_err(unreadable)?;
+            spool.append(|out| put_alone(out, effect)).map_err(unreadable)?;
             budget::check(0)
         })?;
         Ok(Self {

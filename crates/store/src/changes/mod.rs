@@ -14,7 +14,6 @@ mod judge;
 mod rows;
 mod source;
 mod stream;
-mod verdicts;
 
 use std::io::Write;
 
@@ -27,8 +26,7 @@ pub use self::judge::Judge;
 use self::rows::{RowAt, Rows};
 pub use self::source::{Frozen, Source};
 use self::stream::PartWriter;
-pub(crate) use self::verdicts::RowWrite;
-pub use self::verdicts::Verdicts;
+pub use crate::rows::verdicts::Verdicts;
 use crate::versions::{self, Scan};
 use crate::{Error, Result};
 

@@ -87,6 +87,10 @@ impl RowAt<'_> {
         &self.table.layout
     }
 
+    pub fn shared_layout(&self) -> Arc<Layout> {
+        self.table.layout.clone()
+    }
+
     pub fn key(&mut self) -> Result<(&Layout, &[Value])> {
         if let Some(encoded) = self.undecoded.take() {
             let is_sound = key::decode(encoded, self.key).is_some();

@@ -6,14 +6,11 @@
 
 use std::collections::HashMap;
 
-use meshrow_core::rows::{Op, TableId};
-use meshrow_pages::{Editor, Outcome};
+use meshrow_core::rows::TableId;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 use rusqlite::types::Value;
 
 use super::{Database, Step};
-use crate::changes::RowWrite;
-use crate::pager::Pager;
 use crate::rows::layout::Layout;
 use crate::{Error, Result, Verdicts};
 
@@ -37,7 +34,7 @@ impl Merge {
         db.batch.push(Step::Unrepeatable);
         let pages: u32 = db.conn.pragma_query_value(None, "page_count", |row| row.get(0))?;
         let allowance = |table: &meshrow_schema::Table| (table.id, u64::from(pages));
-        db.direct.set_bulk(false, Some(&db.dir));
+        db.direct.set_bulk(true, Some(&db.dir));
         Ok(Self {
             allowances: db.catalog.tables.iter().map(allowance).collect(),
             table: None,
@@ -53,9 +50,8 @@ impl Merge {
     }
 
     fn write_all(&mut self, db: &mut Database, verdicts: &Verdicts) -> Result<()> {
-        let (direct, rows) = (db.direct.clone(), Vec::from_iter(verdicts.rows()));
-        for rows in rows.chunk_by(|a, b| a.table == b.table) {
-            let table = rows[0].table;
+        let direct = db.direct.clone();
+        for (table, rows) in verdicts.tables() {
             if self.table.replace(table) != Some(table) {
                 // The last table is finished, and what is still on its way need not wait for this.
                 self.finish_indexes(db)?;
@@ -66,7 +62,9 @@ impl Merge {
                 Some(left) => *left -= rows.len() as u64,
                 None => {}
             }
-            write_rows(db, rows)?;
+            for number in rows {
+                verdicts.lend(number, |write| db.replica.write(&db.conn, table, write))?;
+            }
             direct.bound_indexes()?;
         }
         direct.begin_own_sql()?;
@@ -119,45 +117,6 @@ impl Merge {
         self.finish_indexes(db).map_err(Error::blame_storage)?;
         db.direct.set_bulk(false, None);
         db.commit()
-    }
-}
-
-/// Writes rows of one table. Those that the page editor declines go the usual way, one at a time.
-fn write_rows(db: &mut Database, mut rows: &[RowWrite]) -> Result<()> {
-    while let Some(table) = rows.first().and_then(|row| db.replica.table(row.table)) {
-        let (layout, mut missing) = (&*table.layout, 0);
-        db.direct.edit((&db.conn, &layout.name), &mut table.plan, |editor, pages, plan| {
-            editor.alone(|editor| {
-                while let Some(row) = rows.first()
-                    && let outcome = edit((editor, pages), (plan, layout), *row)?
-                    && outcome != Outcome::Declined
-                {
-                    missing += u64::from(row.op == Op::Update && outcome == Outcome::Missing);
-                    rows = &rows[1..];
-                    pages.keep_small()?;
-                }
-                Ok(Outcome::Done)
-            })
-        })?;
-        db.replica.missing_rows += missing;
-        let Some(declined) = rows.split_off_first() else { break };
-        db.replica.write(&db.conn, &declined.to_effect())?;
-    }
-    rows.is_empty().then_some(()).ok_or_else(|| Error::Unappliable("a key fits no table".into()))
-}
-
-fn edit(
-    (editor, pages): (&mut Editor, &mut Pager),
-    (plan, layout): (&meshrow_pages::Table, &Layout),
-    row: RowWrite,
-) -> meshrow_pages::Result<Outcome> {
-    let cells = || row.cells().filter_map(|(id, value)| Some((layout.position(id)?, value)));
-    match row.op {
-        // A column that it lacks may have had another default.
-        Op::Insert if cells().count() < layout.columns.len() => Ok(Outcome::Declined),
-        Op::Insert => editor.upsert(pages, plan, row.key(), cells()),
-        Op::Update => editor.update(pages, plan, row.key(), cells()),
-        Op::Delete => editor.delete(pages, plan, row.key()),
     }
 }
 

@@ -367,7 +367,7 @@ impl Database {
         let steps = std::mem::take(&mut self.batch);
         let ended = Ended::new(self.direct.end()?, self.feed.clone(), steps);
         self.replica.versions.committed();
-        self.lost_inserts += std::mem::take(&mut self.replica.lost_inserts).len() as u64;
+        self.lost_inserts += std::mem::take(&mut self.replica.judge.lost_inserts).len() as u64;
         Ok(ended)
     }
 
@@ -599,7 +599,7 @@ impl Database {
 
     /// How many updates have found that a row which its versions know of is gone. That is always damage.
     pub fn missing_rows(&self) -> u64 {
-        self.replica.missing_rows
+        self.replica.judge.missing_rows
     }
 
     /// Which indexes and generated columns raise an error on some row, as of the last commit.
@@ -639,7 +639,7 @@ impl Database {
             })?;
         }
         self.tidied = None;
-        self.replica.lost_inserts.clear();
+        self.replica.judge.lost_inserts.clear();
         self.replica.versions.rolled_back(&self.conn)?;
         let same = Catalog::load(&self.conn).is_ok_and(|old| old == *self.catalog);
         if same && !had_schema { Ok(()) } else { self.reload_schema() }
@@ -664,7 +664,7 @@ impl Database {
 
     fn do_again(&mut self, step: &Step) -> Result<()> {
         match step {
-            Step::Rows(stamp, rows) => self.replica.apply(&self.conn, *stamp, rows).map(drop),
+            Step::Rows(stamp, rows) => self.merge(&[(*stamp, rows)]).map(drop),
             Step::Settled(_) => unreachable!("a follower takes nothing back"),
             Step::Schema(change) => self.change_schema(change),
             Step::Tidy(format, _) => self.tidy(*format).map(drop),

@@ -180,7 +180,7 @@ impl Database {
         self.change_pages(keeps_schema, news, |db| publication.commit(&db.conn, keeps_schema))?;
         self.replica.versions.swap(&mut fork.replica.versions);
         self.lost_inserts += fork.lost_inserts;
-        self.replica.missing_rows += fork.replica.missing_rows;
+        self.replica.judge.missing_rows += fork.replica.judge.missing_rows;
         Ok(())
     }
 

@@ -2,8 +2,7 @@
 
 use bytes::Bytes;
 use meshrow_core::ids::HlcTimestamp;
-use meshrow_core::threshold::{Path, Threshold};
-use meshrow_core::writer::{LARGE_BYTES, SORTED_BYTES};
+use meshrow_core::writer::SORTED_BYTES;
 
 use super::{Database, Step};
 use crate::file::cache::{IS_WIDE, ROWS_TO_WIDEN};
@@ -14,9 +13,6 @@ const CACHE_PER_EFFECT_BYTE: usize = 80;
 /// The usual cache is enough for fewer bytes of effects.
 const LEAST_BULK_BYTES: usize = 16 << 10;
 const MOST_CACHE_BYTES: usize = 32 << 20;
-/// Effects of these sizes are merged in the order of their keys, and in bulk.
-const SORTED: Threshold<usize> = Path::Sorting.at(SORTED_BYTES, 16);
-const IN_BULK: Threshold<usize> = Path::Sorting.at(LARGE_BYTES, 48);
 
 impl Database {
     /// Sets whether merged rows are written into the pages directly. Call it between batches.
@@ -29,32 +25,22 @@ impl Database {
     /// Transactions may come in any order. One may come again, unless it is at or below a point
     /// that has been pruned, or first came in a merge of changes, which leaves out inserts that lost.
     pub fn apply_rows(&mut self, stamp: HlcTimestamp, rows: &Bytes) -> Result<u64> {
-        self.assert_in_batch();
-        let applied = match rows.len() {
-            len if len < SORTED.get() => self.replica.apply(&self.conn, stamp, rows),
-            len if len < IN_BULK.get() => {
-                return Ok(self.apply_together(&[(stamp, rows)])?.iter().sum());
-            }
-            _ => {
-                self.widen_cache(rows.len())?;
-                let scratch = self.fork.is_some().then_some(&*self.dir);
-                self.replica.apply_large(&self.conn, scratch, stamp, rows)
-            }
-        };
-        let count = applied.map_err(|error| self.undo(error.blame_peer()))?;
-        self.batch.push(Step::Rows(stamp, rows.clone()));
-        Ok(count)
+        Ok(self.apply_together(&[(stamp, rows)])?[0])
     }
 
     /// Like [`apply_rows`](Self::apply_rows) for each, and quicker. If one fails, none is applied.
     pub fn apply_together(&mut self, txns: &[(HlcTimestamp, &Bytes)]) -> Result<Vec<u64>> {
         self.assert_in_batch();
-        self.widen_cache(txns.iter().map(|(_, rows)| rows.len()).sum())?;
-        let each = txns.iter().map(|(stamp, rows)| (*stamp, &rows[..]));
-        let applied = self.replica.apply_in_key_order(&self.conn, each);
-        let counts = applied.map_err(|error| self.undo(error.blame_peer()))?;
+        if let bytes @ SORTED_BYTES.. = txns.iter().map(|(_, rows)| rows.len()).sum() {
+            self.widen_cache(bytes)?;
+        }
+        let counts = self.merge(txns).map_err(|error| self.undo(error.blame_peer()))?;
         self.batch.extend(txns.iter().map(|&(stamp, rows)| Step::Rows(stamp, rows.clone())));
         Ok(counts)
+    }
+
+    pub(super) fn merge(&mut self, txns: &[(HlcTimestamp, &Bytes)]) -> Result<Vec<u64>> {
+        self.replica.apply(&self.conn, txns, self.fork.is_some().then_some(&*self.dir))
     }
 
     /// SQLite never drops a changed page from its cache. Once those fill it, each row would read

@@ -6,6 +6,7 @@ use meshrow_core::writer::SORTED_BYTES;
 use meshrow_schema::Catalog;
 
 use super::{Database, Step};
+use crate::rows::verdicts::RowWrite;
 use crate::{Error, Result, file};
 
 impl Database {
@@ -21,7 +22,8 @@ impl Database {
         let mut write = || {
             let (mut effects, mut count) = (EffectReader::new(effects), 0);
             while let Some(effect) = effects.read()? {
-                self.replica.write(&self.conn, effect)?;
+                let write = |it: RowWrite| self.replica.write(&self.conn, effect.table, it);
+                RowWrite::lend(effect.op, &effect.key, &effect.cells, write)?;
                 count += 1;
             }
             Ok(count)

@@ -1,16 +1,23 @@
 //! Values as rusqlite has them, and as effects have them.
 
-use meshrow_core::rows::Value;
+use meshrow_core::rows::{Value, ValueRef as Ours};
 use rusqlite::types::ValueRef;
 
 /// A value to bind to a statement.
+#[inline]
 pub fn bound(value: &Value) -> ValueRef<'_> {
+    lent(value.as_ref())
+}
+
+/// The same for one that is borrowed already.
+#[inline]
+pub(crate) fn lent(value: Ours<'_>) -> ValueRef<'_> {
     match value {
-        Value::Null => ValueRef::Null,
-        Value::Integer(number) => ValueRef::Integer(*number),
-        Value::Real(number) => ValueRef::Real(*number),
-        Value::Text(bytes) => ValueRef::Text(bytes),
-        Value::Blob(bytes) => ValueRef::Blob(bytes),
+        Ours::Null => ValueRef::Null,
+        Ours::Integer(number) => ValueRef::Integer(number),
+        Ours::Real(number) => ValueRef::Real(number),
+        Ours::Text(bytes) => ValueRef::Text(bytes),
+        Ours::Blob(bytes) => ValueRef::Blob(bytes),
     }
 }
 
@@ -27,8 +34,7 @@ pub fn owned(value: ValueRef<'_>) -> Value {
 
 /// The same with no copy.
 #[inline]
-pub(crate) fn borrowed(value: ValueRef<'_>) -> meshrow_core::rows::ValueRef<'_> {
-    use meshrow_core::rows::ValueRef as Ours;
+pub(crate) fn borrowed(value: ValueRef<'_>) -> Ours<'_> {
     match value {
         ValueRef::Null => Ours::Null,
         ValueRef::Integer(number) => Ours::Integer(number),

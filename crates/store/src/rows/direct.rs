@@ -102,13 +102,19 @@ fn settle(pager: &mut Pager, outcome: meshrow_pages::Result<Outcome>) -> Result<
     match outcome.inspect_err(|_| pager.tear()) {
         Ok(Outcome::Declined) => Ok(None),
         Ok(outcome) => pager.keep_small().map(|()| Some(outcome == Outcome::Done)).map_err(failure),
-        Err(meshrow_pages::Error::Io(error)) => Err(failure(error)),
-        Err(meshrow_pages::Error::Full) => Err(Error::full_disk()),
-        Err(error @ meshrow_pages::Error::Damaged { .. }) => {
+        Err(error) => Err(failure_of_edit(error)),
+    }
+}
+
+pub(crate) fn failure_of_edit(error: meshrow_pages::Error) -> Error {
+    match error {
+        meshrow_pages::Error::Io(error) => failure(error),
+        meshrow_pages::Error::Full => Error::full_disk(),
+        meshrow_pages::Error::Damaged { .. } => {
             crate::integrity::alarm::raise();
-            Err(Error::Damaged(error.to_string()))
+            Error::Damaged(error.to_string())
         }
-        Err(error) => Err(Error::Storage(error.to_string())),
+        _ => Error::Storage(error.to_string()),
     }
 }
 

@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
-use meshrow_core::rows::{Cell, ColumnId, TableId, Value};
+use foldhash::HashMap;
+use meshrow_core::rows::{Cell, CellRef, ColumnId, Effect, Op, TableId, Value};
 use meshrow_schema::Affinity;
 use rusqlite::types::ValueRef;
 
@@ -52,6 +53,42 @@ fn too_new(what: &str) -> Error {
     Error::Unappliable(format!("it writes to {what} that this schema has yet to get"))
 }
 
+/// Those of one schema.
+#[derive(Default)]
+pub(crate) struct Layouts {
+    by_id: HashMap<TableId, Arc<Layout>>,
+    /// See [`meshrow_schema::Catalog::last_table_id`].
+    last_table_id: TableId,
+}
+
+impl Layouts {
+    pub fn new(layouts: &[Arc<Layout>], last_table_id: TableId) -> Self {
+        Self { by_id: layouts.iter().map(|it| (it.id, it.clone())).collect(), last_table_id }
+    }
+
+    /// Every effect passes here on its way to a table. It gets its encoded `key`, and its table's layout unless
+    /// that was dropped: a late write to such a table is skipped alike everywhere. One that was made for a
+    /// later schema is an error.
+    #[inline]
+    pub fn admit(&self, effect: &Effect, key: &mut Vec<u8>) -> Result<Option<&Layout>> {
+        match self.find(effect, key)? {
+            Some(layout) => layout.check_cells(&effect.cells).map(|()| Some(layout)),
+            None => check_dropped(effect.table, self.last_table_id).map(|()| None),
+        }
+    }
+
+    /// The same for an effect that is not to be written, and so may be of any schema.
+    #[inline]
+    pub fn find(&self, effect: &Effect, key: &mut Vec<u8>) -> Result<Option<&Layout>> {
+        let Some(layout) = self.by_id.get(&effect.table) else { return Ok(None) };
+        if effect.key.len() != layout.key.len() {
+            return Err(Error::Unappliable(format!("a key does not fit {}", layout.name)));
+        }
+        layout.encode_key(&effect.key, key);
+        Ok(Some(layout))
+    }
+}
+
 impl Layout {
     pub fn all(catalog: &meshrow_schema::Catalog) -> Result<Vec<Arc<Self>>> {
         catalog.tables.iter().map(|table| Self::of(table).map(Arc::new)).collect()
@@ -92,16 +129,16 @@ impl Layout {
 
     /// The cells of an insert that may be older than a column whose default has changed since. Nodes
     /// that had the row before that change gave it the first default, so all must.
-    pub fn completed<'c>(&self, cells: &'c [Cell]) -> Result<Cow<'c, [Cell]>> {
+    pub fn completed<'c>(&'c self, op: Op, cells: &'c [CellRef<'c>]) -> Result<Cow<'c, [CellRef<'c>]>> {
         let mut cells = Cow::Borrowed(cells);
-        for (id, sql, known) in &self.first_defaults {
+        for (id, sql, known) in self.first_defaults.iter().filter(|_| op == Op::Insert) {
             if cells.iter().all(|cell| cell.0 != *id) {
                 if known.get().is_none() {
                     let read = |row: &rusqlite::Row| row.get_ref(0).map(crate::owned);
                     let empty = rusqlite::Connection::open_in_memory()?;
                     let _ = known.set(empty.query_row(&format!("SELECT {sql}"), [], read)?);
                 }
-                cells.to_mut().extend(known.get().map(|value| (*id, value.clone())));
+                cells.to_mut().extend(known.get().map(|value| (*id, value.as_ref())));
             }
         }
         Ok(cells)
@@ -116,8 +153,12 @@ impl Layout {
     }
 
     /// Where a column is in `columns`, unless it was dropped.
+    #[inline]
     pub fn position(&self, column: ColumnId) -> Option<usize> {
-        self.columns.binary_search_by_key(&column, |column| column.id).ok()
+        match self.columns.get(column as usize) {
+            Some(same) if same.id == column => Some(column as usize),
+            _ => self.columns.binary_search_by_key(&column, |column| column.id).ok(),
+        }
     }
 
     pub fn key_columns(&self) -> impl Iterator<Item = &Column> {

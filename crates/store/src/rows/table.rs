@@ -12,7 +12,8 @@ use crate::rows::direct::{Direct, Plan, count_row_through_sql};
 use crate::rows::layout::{Column, Layout};
 use crate::rows::prepared::Prepared;
 use crate::rows::uncomputable::Failing;
-use crate::{Error, Result, bound};
+use crate::rows::verdicts::RowWrite;
+use crate::{Error, Result};
 
 /// Statements kept for one table. Each set of assigned columns needs its own.
 const CACHED_SHAPES: usize = 64;
@@ -64,40 +65,31 @@ impl Table {
         key: &[Value],
         cells: &[Cell],
     ) -> Result<bool> {
-        let cells = &*if op == Op::Insert { self.layout.completed(cells)? } else { cells.into() };
-        if !self.is_checked
-            && let Some(found) = self.edit(conn, op, key, cells)?
-        {
-            return Ok(found);
-        }
+        RowWrite::lend(op, key, cells, |write| self.apply(conn, write))
+    }
+
+    /// The same for borrowed values. Every merged row that no lane writes comes here.
+    pub fn apply(&mut self, conn: &Connection, write: RowWrite) -> Result<bool> {
+        let layout = &*self.layout;
+        let write = RowWrite { cells: &layout.completed(write.op, write.cells)?, ..write };
         if let Some(direct) = &self.direct {
+            let edit = |editor: &mut _, pages: &mut _, table: &_| write.edit((editor, pages), (table, layout));
+            if !self.is_checked
+                && let Some(found) = direct.edit((conn, &layout.name), &mut self.plan, edit)?
+            {
+                return Ok(found);
+            }
             count_row_through_sql();
             direct.begin_sql_step()?;
         }
-        match self.run(conn, op, key, cells) {
+        let (op, key) = (write.op, Vec::from_iter(write.key.iter().map(|it| it.to_value())));
+        let cells = Vec::from_iter(write.cells.iter().map(|it| (it.0, it.1.to_value())));
+        match self.run(conn, op, &key, &cells) {
             Err(Error::Client(_)) if !self.is_checked => {
-                self.write_in_any_case(conn, op, key, cells)
+                self.write_in_any_case(conn, op, &key, &cells)
             }
             outcome => outcome,
         }
-    }
-
-    fn edit(
-        &mut self,
-        conn: &Connection,
-        op: Op,
-        key: &[Value],
-        cells: &[Cell],
-    ) -> Result<Option<bool>> {
-        let (layout, key) = (&*self.layout, key.iter().map(bound));
-        let cells =
-            cells.iter().filter_map(|(id, value)| Some((layout.position(*id)?, bound(value))));
-        let Some(direct) = &self.direct else { return Ok(None) };
-        direct.edit((conn, &layout.name), &mut self.plan, |editor, pages, table| match op {
-            Op::Insert => editor.upsert(pages, table, key, cells),
-            Op::Update => editor.update(pages, table, key, cells),
-            Op::Delete => editor.delete(pages, table, key),
-        })
     }
 
     /// Replaces the whole row, without the indexes and generated columns that raise an error on it.

@@ -2,7 +2,7 @@
 
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::{RowVersions, ValueRef, put_varint, take_varint};
-use meshrow_pages::{Found, Outcome, ValueRef as Sql};
+use meshrow_pages::{Editor, Found, Outcome, Pages, Table, ValueRef as Sql};
 use rusqlite::Connection;
 
 use super::damaged;
@@ -38,6 +38,53 @@ pub(super) struct Blocks {
     pub direct: Option<Direct>,
 }
 
+/// Where cursors get their blocks.
+pub(super) trait Source {
+    /// Copies the last key and the entries of the block in which `key` would be. Says whether there is one.
+    fn read(&mut self, run: RunId, key: &[u8], out: [&mut Vec<u8>; 2]) -> Result<bool>;
+    fn words(&self) -> &Words;
+}
+
+/// Does what [`Source::read`] says, in the pages of the table of runs.
+pub(super) fn read_directly(
+    (editor, pages, table): (&mut Editor, &mut impl Pages, &Table),
+    (run, key): (RunId, &[u8]),
+    out: &mut [&mut Vec<u8>; 2],
+) -> meshrow_pages::Result<Outcome> {
+    let found = editor.get_from(pages, table, &[Sql::Integer(run), Sql::Blob(key)])?;
+    let row = match &found {
+        Found::Row(row) if row.get(0) == Some(Sql::Integer(run)) => row,
+        Found::Row(_) | Found::Missing => return Ok(Outcome::Missing),
+        Found::Declined => return Ok(Outcome::Declined),
+    };
+    for (out, value) in out.iter_mut().zip(row.values().skip(1)) {
+        value.as_bytes().unwrap_or_default().clone_into(out);
+    }
+    Ok(Outcome::Done)
+}
+
+impl Source for Blocks {
+    fn read(&mut self, run: RunId, key: &[u8], mut out: [&mut Vec<u8>; 2]) -> Result<bool> {
+        if let Some(direct) = self.direct.as_ref().filter(|it| it.has_pages())
+            && let Some(is_found) = direct.edit_own(Own::Runs, |editor, pages, table| {
+                read_directly((editor, pages, table), (run, key), &mut out)
+            })?
+        {
+            return Ok(is_found);
+        }
+        let mut found = self.find.run([ValueRef::Integer(run), ValueRef::Blob(key)])?;
+        let is_found = found.step()?;
+        for (at, out) in out.into_iter().enumerate().filter(|_| is_found) {
+            found.get(at).identity().2.clone_into(out);
+        }
+        Ok(is_found)
+    }
+
+    fn words(&self) -> &Words {
+        &self.words
+    }
+}
+
 impl Blocks {
     pub fn open(conn: &Connection) -> Result<Self> {
         // Without its plus sign, a run of 1 would make SQLite compile the statement again at each use.
@@ -56,32 +103,6 @@ impl Blocks {
                  WHERE rowid IN (SELECT rowid FROM _meshrow_runs WHERE run = ? LIMIT ?)",
             )?,
         })
-    }
-
-    /// Copies the last key and the entries of the block in which `key` would be. Says whether there is one.
-    fn read(&mut self, run: RunId, key: &[u8], mut out: [&mut Vec<u8>; 2]) -> Result<bool> {
-        if let Some(direct) = self.direct.as_ref().filter(|it| it.has_pages())
-            && let Some(is_found) = direct.edit_own(Own::Runs, |editor, pages, table| {
-                let found = editor.get_from(pages, table, &[Sql::Integer(run), Sql::Blob(key)])?;
-                let row = match &found {
-                    Found::Row(row) if row.get(0) == Some(Sql::Integer(run)) => row,
-                    Found::Row(_) | Found::Missing => return Ok(Outcome::Missing),
-                    Found::Declined => return Ok(Outcome::Declined),
-                };
-                for (out, value) in out.iter_mut().zip(row.values().skip(1)) {
-                    value.as_bytes().unwrap_or_default().clone_into(out);
-                }
-                Ok(Outcome::Done)
-            })?
-        {
-            return Ok(is_found);
-        }
-        let mut found = self.find.run([ValueRef::Integer(run), ValueRef::Blob(key)])?;
-        let is_found = found.step()?;
-        for (at, out) in out.into_iter().enumerate().filter(|_| is_found) {
-            found.get(at).identity().2.clone_into(out);
-        }
-        Ok(is_found)
     }
 
     /// Writes the cursor's block again from there on, with only the entries that it `keeps`. Call it at the
@@ -190,11 +211,13 @@ pub(super) struct Cursor {
     dater: Option<Dater>,
     /// In such a block or a packed one, what `versions` stand for once the cursor has come to rest.
     unpacked: Vec<u8>,
+    /// Room for unpacking them.
+    decoded: RowVersions,
 }
 
 impl Cursor {
     pub fn new(run: Named) -> Self {
-        let (block, last, sought, key, unpacked) = Default::default();
+        let (block, last, sought, key, unpacked, decoded) = Default::default();
         Self {
             run,
             has_ended: false,
@@ -207,11 +230,12 @@ impl Cursor {
             next_entry: 0,
             dater: None,
             unpacked,
+            decoded,
         }
     }
 
     /// Every key and its encoded versions in one block.
-    pub fn entries(block: Vec<u8>, words: &mut Words) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+    pub fn entries(block: Vec<u8>, words: &Words) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
         let (mut cursor, mut entries) = (Self { block, ..Self::new((0, 0)) }, Vec::new());
         cursor.next_entry = cursor.is_packed().into();
         while cursor.next_entry < cursor.block.len() {
@@ -227,10 +251,10 @@ impl Cursor {
     }
 
     /// Only the entry at which it stops is unpacked, or dated.
-    fn rest(&mut self, words: &mut Words) -> Result<()> {
+    fn rest(&mut self, words: &Words) -> Result<()> {
         if self.is_packed() {
             let packed = &self.block[self.versions.clone()];
-            words.unpack(packed, &mut self.unpacked).ok_or_else(damaged)?;
+            words.unpack(packed, &mut self.decoded, &mut self.unpacked).ok_or_else(damaged)?;
         } else if let Some(dater) = &mut self.dater {
             dater.date(&self.block[self.versions.clone()])?.clone_into(&mut self.unpacked);
         }
@@ -251,7 +275,7 @@ impl Cursor {
     }
 
     /// Moves on to the first entry at or after `place`, and reads no block that lies between.
-    pub fn skip_to(&mut self, blocks: &mut Blocks, place: (u128, &[u8])) -> Result<()> {
+    pub fn skip_to(&mut self, blocks: &mut impl Source, place: (u128, &[u8])) -> Result<()> {
         let is_behind = |cursor: &Self| cursor.place().is_some_and(|here| here < place);
         if !is_behind(self) {
             return Ok(());
@@ -262,7 +286,7 @@ impl Cursor {
         while is_behind(self) {
             self.step().ok_or_else(damaged)?;
         }
-        self.rest(&mut blocks.words)
+        self.rest(blocks.words())
     }
 
     /// Whether `seek` would stay within this block, or past the end. The run must not have grown.
@@ -271,7 +295,7 @@ impl Cursor {
     }
 
     /// Moves to the first entry at or after `key`. Not for a cursor that has been advanced.
-    pub fn seek(&mut self, blocks: &mut Blocks, key: &[u8]) -> Result<()> {
+    pub fn seek(&mut self, blocks: &mut impl Source, key: &[u8]) -> Result<()> {
         if !self.is_near(key) {
             self.load(blocks, key)?;
         }
@@ -279,19 +303,19 @@ impl Cursor {
         while !self.block.is_empty() && *self.key < *key {
             self.step_towards(key).ok_or_else(damaged)?;
         }
-        self.rest(&mut blocks.words)
+        self.rest(blocks.words())
     }
 
-    pub fn advance(&mut self, blocks: &mut Blocks) -> Result<()> {
+    pub fn advance(&mut self, blocks: &mut impl Source) -> Result<()> {
         if self.next_entry == self.block.len() {
             return self.load(blocks, &after(&self.last));
         }
         self.step().ok_or_else(damaged)?;
-        self.rest(&mut blocks.words)
+        self.rest(blocks.words())
     }
 
     /// Moves to the start of the block in which the key would be.
-    pub fn load(&mut self, blocks: &mut Blocks, key: &[u8]) -> Result<()> {
+    pub fn load(&mut self, blocks: &mut impl Source, key: &[u8]) -> Result<()> {
         self.block.clear();
         let (dater, newest) = (self.dater.take(), self.run.1);
         self.has_ended = !blocks.read(self.run.0, key, [&mut self.last, &mut self.block])?;
@@ -301,7 +325,7 @@ impl Cursor {
             (self.versions, self.next_entry) = (0..0, self.is_packed().into());
             self.step().ok_or_else(damaged)?;
         }
-        self.rest(&mut blocks.words)
+        self.rest(blocks.words())
     }
 
     /// Steps to the next entry that may have reached `key`. One that keeps the byte at which this one falls

@@ -3,10 +3,14 @@
 //! Most nodes seldom look anything up. So a filter is kept only in memory, and is built by the
 //! lookups themselves, each of which reads a little more of the run into it.
 
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::blocks::{Blocks, Cursor, Named};
+use super::blocks::{Cursor, Named, Source};
 use crate::Result;
 
 /// With four bits of one word for each key, about one absent key in thirty gets through.
@@ -15,41 +19,55 @@ const KEYS_PER_WORD: u64 = 8;
 const MOST_KEYS: u64 = 12 << 20;
 const KEYS_PER_STEP: usize = 96;
 
+/// Lanes share it.
 pub(super) struct Filter {
-    words: Vec<u64>,
-    /// At the first key that the filter lacks.
-    cursor: Cursor,
+    words: Box<[AtomicU64]>,
+    /// At the first key that the filter lacks, once it has any. Only its holder sets bits.
+    cursor: Mutex<Option<Cursor>>,
+    is_whole: AtomicBool,
 }
 
 impl Filter {
-    /// The run must not grow any more.
-    pub fn start(blocks: &mut Blocks, run: Named, keys: u64) -> Result<Option<Self>> {
-        if keys > MOST_KEYS {
-            return Ok(None);
-        }
-        let mut cursor = Cursor::new(run);
-        cursor.seek(blocks, &[])?;
-        Ok(Some(Self { words: vec![0; (keys / KEYS_PER_WORD + 1) as usize], cursor }))
+    /// For a run that does not grow any more.
+    pub fn new(keys: u64) -> Option<Self> {
+        let words = || (0..=keys / KEYS_PER_WORD).map(|_| AtomicU64::new(0)).collect();
+        (keys <= MOST_KEYS).then(|| Self { words: words(), cursor: None.into(), is_whole: false.into() })
     }
 
-    pub fn grow(&mut self, blocks: &mut Blocks) -> Result<()> {
-        // Each word misses the processor's cache. Set together, they wait for memory together.
-        let (mut places, mut outcome) = (SmallVec::<[_; KEYS_PER_STEP]>::new(), Ok(()));
-        while let Some((key, _)) = self.cursor.entry()
-            && places.len() < KEYS_PER_STEP
-            && outcome.is_ok()
-        {
-            places.push(self.place(key));
-            outcome = self.cursor.advance(blocks);
-        }
-        places.into_iter().for_each(|(word, bits)| self.words[word] |= bits);
-        outcome
-    }
-
-    pub fn rules_out(&self, key: &[u8]) -> bool {
+    /// Whether the run is known to lack the key. If it cannot tell yet, the filter grows.
+    pub fn rules_out(&self, blocks: &mut impl Source, run: Named, key: &[u8]) -> Result<bool> {
         let (word, bits) = self.place(key);
-        self.cursor.entry().is_none_or(|(unread, _)| key < unread)
-            && self.words[word] & bits != bits
+        let lacks_it = || self.words[word].load(Relaxed) & bits != bits;
+        if self.is_whole.load(Acquire) {
+            return Ok(lacks_it());
+        }
+        let Some(mut held) = self.cursor.try_lock() else { return Ok(false) };
+        // After a failure it starts over.
+        let mut cursor = match held.take() {
+            Some(cursor) => cursor,
+            None => {
+                let mut cursor = Cursor::new(run);
+                cursor.seek(blocks, &[]).map(|()| cursor)?
+            }
+        };
+        let is_ruled_out = cursor.entry().is_none_or(|(unread, _)| key < unread) && lacks_it();
+        self.grow(blocks, &mut cursor)?;
+        self.is_whole.store(cursor.entry().is_none(), Release);
+        *held = Some(cursor);
+        Ok(is_ruled_out)
+    }
+
+    fn grow(&self, blocks: &mut impl Source, cursor: &mut Cursor) -> Result<()> {
+        // Each word misses the processor's cache. Set together, they wait for memory together.
+        let mut places = SmallVec::<[_; KEYS_PER_STEP]>::new();
+        while let Some((key, _)) = cursor.entry().filter(|_| places.len() < KEYS_PER_STEP) {
+            places.push(self.place(key));
+            cursor.advance(blocks)?;
+        }
+        for (word, bits) in places {
+            self.words[word].store(self.words[word].load(Relaxed) | bits, Relaxed);
+        }
+        Ok(())
     }
 
     fn place(&self, key: &[u8]) -> (usize, u64) {

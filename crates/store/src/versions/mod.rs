@@ -12,6 +12,7 @@
 mod blocks;
 mod bulk;
 mod filter;
+mod known;
 mod open;
 mod packing;
 mod recent;
@@ -107,28 +108,34 @@ impl Versions {
 
     /// Exchanges what is in memory with the versions of a file whose pages this one has taken.
     pub fn swap(&mut self, other: &mut Self) {
-        self.recent.swap(&mut other.recent);
+        std::mem::swap(&mut self.recent.queue, &mut other.recent.queue);
         self.spilled.swap(&mut other.spilled);
         std::mem::swap(&mut self.pruned, &mut other.pruned);
     }
 
-    /// A hint that these keys are about to be merged.
-    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
-        self.recent.warm(keys);
-    }
-
     /// Enough of a key's versions to merge an `op` at `stamp`. The default stamp gives them all.
     pub fn get(&mut self, key: &[u8], stamp: HlcTimestamp, op: Op) -> Result<Option<RowVersions>> {
-        let recent = self.open.get(key).or_else(|| self.recent.get(key)).map(decode).transpose()?;
-        self.pass(key, recent.is_some())?;
+        let mut versions = RowVersions::default();
+        Ok(self.read(key, stamp, op, &mut versions)?.then_some(versions))
+    }
+
+    /// The same, in the memory that `out` has. Says `false` if there are none.
+    pub fn read(&mut self, key: &[u8], stamp: HlcTimestamp, op: Op, out: &mut RowVersions) -> Result<bool> {
+        let is_recent = self.known().read_recent(key, out)?;
+        self.pass(key, is_recent)?;
         let is_in_order = self.bulk.as_ref().is_some_and(Bulk::is_in_order);
-        Ok(join(recent, self.spilled.get(key, stamp.time, op, is_in_order)?))
+        Ok(lay_over(is_recent, out, self.spilled.get(key, stamp.time, op, is_in_order)?))
     }
 
     pub fn put(&mut self, key: &[u8], versions: RowVersions) -> Result<()> {
+        self.set(key, &versions)
+    }
+
+    /// The same for borrowed versions.
+    pub fn set(&mut self, key: &[u8], versions: &RowVersions) -> Result<()> {
         assert!(versions.is_well_formed(), "a merge went wrong: {:?}", versions.life);
-        if !self.put_in_run(key, &versions)? {
-            self.open.put(key, &versions);
+        if !self.put_in_run(key, versions)? {
+            self.open.put(key, versions);
         }
         if self.open.bytes() >= OPEN_BYTES.get() {
             self.flush()?;
@@ -253,6 +260,16 @@ fn join(newer: Option<RowVersions>, older: Option<RowVersions>) -> Option<RowVer
         (Some(newer), Some(older)) => Some(newer.over(older)),
         (newer, older) => newer.or(older),
     }
+}
+
+/// Does as [`join`] in place, and says whether either had any.
+fn lay_over(has_newer: bool, newer: &mut RowVersions, older: Option<RowVersions>) -> bool {
+    match older {
+        None => return has_newer,
+        Some(older) if has_newer => newer.lay_over(&older),
+        Some(older) => *newer = older,
+    }
+    true
 }
 
 fn decode(bytes: &[u8]) -> Result<RowVersions> {

@@ -123,8 +123,8 @@ impl Words {
         Some(place)
     }
 
-    /// Replaces `out` with the encoded versions that were packed.
-    pub fn unpack(&mut self, mut packed: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    /// Replaces `out` with the encoded versions that were packed. `versions` is room to work in.
+    pub fn unpack(&self, mut packed: &[u8], versions: &mut RowVersions, out: &mut Vec<u8>) -> Option<()> {
         let (input, list) = (&mut packed, &self.list);
         let word =
             |input: &mut &[u8]| list.get(usize::try_from(take_varint(input)?).ok()?).copied();
@@ -139,7 +139,7 @@ impl Words {
             out.extend_from_slice(input);
             return Some(());
         }
-        let (kind, versions) = (head & 3, &mut self.decoded);
+        let kind = head & 3;
         let since = if kind == UPDATED { HlcTimestamp::default() } else { stamp(input)? };
         let era = if kind == DELETED { word(input).filter(|it| *it <= since.time)? } else { 0 };
         versions.life = life_of(kind, since, era);

@@ -62,11 +62,16 @@ struct Chunks {
     bytes: usize,
 }
 
-pub(super) struct Recent {
+/// What is in memory, which any thread may read.
+pub(super) struct Queue {
     chunks: Chunks,
     shards: [HashTable<Slot>; SHARDS],
     hasher: RandomState,
     tombstones: u64,
+}
+
+pub(super) struct Recent {
+    pub queue: Queue,
     insert: Prepared,
     delete: Prepared,
     direct: Direct,
@@ -136,37 +141,14 @@ fn widen(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
 }
 
-impl Recent {
-    pub fn open(conn: &Connection, direct: &Direct) -> Result<Self> {
-        let mut recent = Self {
-            chunks: Chunks::default(),
-            shards: std::array::from_fn(|_| HashTable::new()),
-            hasher: RandomState::default(),
-            tombstones: 0,
-            direct: direct.clone(),
-            insert: Prepared::new(conn, "INSERT INTO _meshrow_recent VALUES (?, ?, ?)")?,
-            delete: Prepared::new(conn, "DELETE FROM _meshrow_recent WHERE id = ?")?,
-        };
-        let (first_id, chunks) = read_chunks(conn)?;
-        recent.chunks.first_id = first_id;
-        chunks.into_iter().try_for_each(|chunk| recent.index(chunk))?;
-        Ok(recent)
+impl Default for Queue {
+    fn default() -> Self {
+        let (chunks, hasher, tombstones) = Default::default();
+        Self { chunks, shards: std::array::from_fn(|_| HashTable::new()), hasher, tombstones }
     }
+}
 
-    /// Frees the memory, and leaves the file alone.
-    pub fn clear(&mut self) {
-        (self.chunks, self.tombstones) = Default::default();
-        self.shards.fill_with(HashTable::new);
-    }
-
-    pub fn swap(&mut self, other: &mut Self) {
-        std::mem::swap(self, other);
-        // Statements stay with their connection.
-        std::mem::swap(&mut self.insert, &mut other.insert);
-        std::mem::swap(&mut self.delete, &mut other.delete);
-        std::mem::swap(&mut self.direct, &mut other.direct);
-    }
-
+impl Queue {
     fn locate(&self, key: &[u8]) -> (usize, u32) {
         let hash = self.hasher.hash_one(key);
         ((hash >> 32) as usize % SHARDS, hash as u32)
@@ -198,15 +180,6 @@ impl Recent {
         slots
     }
 
-    pub fn push(&mut self, chunk: Chunk) -> Result<()> {
-        let (id, newest) = (self.chunks.next_id(), chunk.newest.cast_signed());
-        if !self.direct.set(Own::Recent, &[Integer(id), Integer(newest), Blob(&chunk.bytes)])? {
-            let [id, newest] = [id, newest].map(ValueRef::Integer);
-            self.insert.execute([id, newest, ValueRef::Blob(&chunk.bytes)])?;
-        }
-        self.index(chunk)
-    }
-
     fn index(&mut self, chunk: Chunk) -> Result<()> {
         let (id, at, len) = (self.chunks.next_id(), self.chunks.queue.len(), chunk.bytes.len());
         self.chunks.bytes += len + size_of::<Chunk>();
@@ -235,29 +208,9 @@ impl Recent {
         Ok(())
     }
 
-    /// Removes the oldest chunk, and gives the number of its entries.
-    pub fn pop(&mut self) -> Result<usize> {
-        let mut count = 0;
-        self.take_oldest(|_, _| count += 1)?;
-        Ok(count)
-    }
-
-    /// Removes the oldest chunks, leaving at most `bytes`. Gives those of their entries that no
-    /// later chunk has replaced.
-    pub fn pop_sorted(&mut self, bytes: usize) -> Result<Sorted> {
-        let (mut chunks, mut places) = (Vec::new(), Vec::new());
-        while self.chunks.bytes > bytes {
-            let number = chunks.len() as u32;
-            let note =
-                |offset, is_latest: bool| places.extend(is_latest.then_some((number, offset)));
-            chunks.extend(self.take_oldest(note)?);
-        }
-        Ok(Sorted::new(chunks, places))
-    }
-
     /// Calls `visit` with the offset of each entry, and whether it was its key's latest.
-    fn take_oldest(&mut self, mut visit: impl FnMut(u32, bool)) -> Result<Option<Chunk>> {
-        let Some(chunk) = self.chunks.queue.pop_front() else { return Ok(None) };
+    fn take_oldest(&mut self, mut visit: impl FnMut(u32, bool)) -> Option<Chunk> {
+        let chunk = self.chunks.queue.pop_front()?;
         let (id, mut offset) = (self.chunks.first_id, 0);
         self.chunks.first_id += 1;
         self.chunks.bytes -= chunk.bytes.len() + size_of::<Chunk>();
@@ -274,6 +227,61 @@ impl Recent {
             visit(offset, latest.is_ok());
             offset = next;
         }
+        Some(chunk)
+    }
+}
+
+impl Recent {
+    pub fn open(conn: &Connection, direct: &Direct) -> Result<Self> {
+        let mut recent = Self {
+            queue: Queue::default(),
+            direct: direct.clone(),
+            insert: Prepared::new(conn, "INSERT INTO _meshrow_recent VALUES (?, ?, ?)")?,
+            delete: Prepared::new(conn, "DELETE FROM _meshrow_recent WHERE id = ?")?,
+        };
+        let (first_id, chunks) = read_chunks(conn)?;
+        recent.queue.chunks.first_id = first_id;
+        chunks.into_iter().try_for_each(|chunk| recent.queue.index(chunk))?;
+        Ok(recent)
+    }
+
+    /// Frees the memory, and leaves the file alone.
+    pub fn clear(&mut self) {
+        self.queue = Queue::default();
+    }
+
+    pub fn push(&mut self, chunk: Chunk) -> Result<()> {
+        let (id, newest) = (self.queue.chunks.next_id(), chunk.newest.cast_signed());
+        if !self.direct.set(Own::Recent, &[Integer(id), Integer(newest), Blob(&chunk.bytes)])? {
+            let [id, newest] = [id, newest].map(ValueRef::Integer);
+            self.insert.execute([id, newest, ValueRef::Blob(&chunk.bytes)])?;
+        }
+        self.queue.index(chunk)
+    }
+
+    /// Removes the oldest chunk, and gives the number of its entries.
+    pub fn pop(&mut self) -> Result<usize> {
+        let mut count = 0;
+        self.take_oldest(|_, _| count += 1)?;
+        Ok(count)
+    }
+
+    /// Removes the oldest chunks, leaving at most `bytes`. Gives those of their entries that no
+    /// later chunk has replaced.
+    pub fn pop_sorted(&mut self, bytes: usize) -> Result<Sorted> {
+        let (mut chunks, mut places) = (Vec::new(), Vec::new());
+        while self.queue.chunks.bytes > bytes {
+            let number = chunks.len() as u32;
+            let note =
+                |offset, is_latest: bool| places.extend(is_latest.then_some((number, offset)));
+            chunks.extend(self.take_oldest(note)?);
+        }
+        Ok(Sorted::new(chunks, places))
+    }
+
+    fn take_oldest(&mut self, visit: impl FnMut(u32, bool)) -> Result<Option<Chunk>> {
+        let id = self.queue.chunks.first_id;
+        let Some(chunk) = self.queue.take_oldest(visit) else { return Ok(None) };
         if !self.direct.set(Own::Recent, &[Integer(id)])? {
             self.delete.execute([ValueRef::Integer(id)])?;
         }
@@ -282,15 +290,15 @@ impl Recent {
 
     /// The newest time in the oldest chunk.
     pub fn oldest(&self) -> Option<Micros> {
-        self.chunks.queue.front().map(|chunk| chunk.newest)
+        self.queue.chunks.queue.front().map(|chunk| chunk.newest)
     }
 
     pub fn bytes(&self) -> usize {
-        self.chunks.bytes
+        self.queue.chunks.bytes
     }
 
     pub fn tombstones(&self) -> u64 {
-        self.tombstones
+        self.queue.tombstones
     }
 }
 

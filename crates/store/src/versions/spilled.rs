@@ -3,13 +3,17 @@
 //! Filing each in one B-tree would dirty a page for each. A run is written in sequence, and runs
 //! of about one size are joined a step at a time. A newer run's entry lies over an older run's.
 
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::{Op, RowVersions, ValueRef};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use super::blocks::{Blocks, Builder, Cursor, Named, RunId, after, is_expired};
+use super::blocks::{Blocks, Builder, Cursor, Named, RunId, Source, after, is_expired};
 use super::filter::Filter;
+use super::packing::Words;
 use super::scan::Joined;
 use super::{UNDATED, damaged, decode, join};
 use crate::rows::direct::Direct;
@@ -39,9 +43,28 @@ pub(super) struct Run {
     #[serde(skip)]
     is_bare: bool,
     #[serde(skip)]
-    cursor: Option<Cursor>,
-    #[serde(skip)]
-    filter: Option<Filter>,
+    filter: OnceLock<Option<Filter>>,
+}
+
+/// The runs, oldest first, as any thread may search them.
+#[derive(Clone, Copy)]
+pub(super) struct Runs<'a> {
+    list: &'a [Run],
+    edition: u64,
+}
+
+/// Where one thread's last lookup in each run ended.
+#[derive(Default)]
+pub(crate) struct Cursors {
+    list: Vec<Cursor>,
+    /// That of the runs.
+    edition: u64,
+}
+
+/// No two states of any runs share one.
+fn new_edition() -> u64 {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    NEXT.fetch_add(1, Relaxed)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,23 +98,57 @@ impl Run {
 
     /// Keys that come in order share their blocks, and need no filter.
     fn get(
-        &mut self,
-        blocks: &mut Blocks,
+        &self,
+        (blocks, cursor): (&mut impl Source, &mut Cursor),
         key: &[u8],
         is_in_order: bool,
     ) -> Result<Option<RowVersions>> {
-        let named = self.named();
-        let cursor = self.cursor.get_or_insert_with(|| Cursor::new(named));
-        if !is_in_order && !cursor.is_near(key) && self.joining.is_none() {
-            match &mut self.filter {
-                Some(filter) if filter.rules_out(key) => return Ok(None),
-                Some(filter) => filter.grow(blocks)?,
-                None => self.filter = Filter::start(blocks, named, self.entries)?,
-            }
+        if !is_in_order
+            && !cursor.is_near(key)
+            && self.joining.is_none()
+            && let Some(filter) = self.filter.get_or_init(|| Filter::new(self.entries))
+            && filter.rules_out(blocks, self.named(), key)?
+        {
+            return Ok(None);
         }
         cursor.seek(blocks, key)?;
         let found = cursor.entry().filter(|it| it.0 == key && !is_expired(it.1, self.expired));
         found.map(|(_, versions)| decode(versions)).transpose()
+    }
+}
+
+impl Runs<'_> {
+    /// Enough of a key's versions to merge an `op` at `time`.
+    pub fn get(
+        self,
+        (blocks, cursors): (&mut impl Source, &mut Cursors),
+        key: &[u8],
+        time: Micros,
+        op: Op,
+        is_in_order: bool,
+    ) -> Result<Option<RowVersions>> {
+        let older = self.list.iter().take_while(|run| run.newest < time).count();
+        if older == self.list.len() && op == Op::Update {
+            return Ok(None);
+        }
+        if std::mem::replace(&mut cursors.edition, self.edition) != self.edition {
+            cursors.list.clear();
+            cursors.list.extend(self.list.iter().map(|run| Cursor::new(run.named())));
+        }
+        let mut look = |is_beaten: &dyn Fn(&Run) -> bool| -> Result<_> {
+            let mut versions = None;
+            for (at, (run, cursor)) in self.list.iter().zip(&mut cursors.list).enumerate().rev() {
+                if !(at < older && is_beaten(run) || run.is_gone()) {
+                    versions = join(versions, run.get((blocks, cursor), key, is_in_order)?);
+                }
+            }
+            Ok(versions)
+        };
+        match look(&|run| op == Op::Update || run.is_bare)? {
+            // That a key is dead may be outdated by an insert in a run that was left out.
+            Some(versions) if op != Op::Update && versions.is_tombstone() => look(&|_| false),
+            versions => Ok(versions),
+        }
     }
 }
 
@@ -111,6 +168,9 @@ pub(super) fn layers<'a>(
 pub(super) struct Spilled {
     /// Oldest first.
     runs: Vec<Run>,
+    /// It changes whenever they do.
+    edition: u64,
+    cursors: Cursors,
     /// The run that is being written, which no lookup sees yet.
     open: Option<(Run, Builder)>,
     blocks: Blocks,
@@ -120,7 +180,8 @@ pub(super) struct Spilled {
 impl Spilled {
     pub fn open(conn: &Connection) -> Result<Self> {
         let (blocks, save) = (Blocks::open(conn)?, Prepared::new(conn, file::PUT_META)?);
-        Ok(Self { runs: read_runs(conn)?, open: None, blocks, save })
+        let (edition, cursors) = (new_edition(), Cursors::default());
+        Ok(Self { runs: read_runs(conn)?, edition, cursors, open: None, blocks, save })
     }
 
     /// For runs that are written in these batches.
@@ -132,10 +193,12 @@ impl Spilled {
     /// Neither may have an open run.
     pub fn swap(&mut self, other: &mut Self) {
         std::mem::swap(&mut self.runs, &mut other.runs);
+        std::mem::swap(&mut self.edition, &mut other.edition);
         std::mem::swap(&mut self.blocks.words, &mut other.blocks.words);
     }
 
     fn save(&mut self) -> Result<()> {
+        self.edition = new_edition();
         if self.runs.is_empty() {
             self.blocks.words.clear();
         }
@@ -155,35 +218,16 @@ impl Spilled {
         self.runs.iter().filter(|run| run.joining.is_none()).map(|run| run.tombstones).sum()
     }
 
-    /// Enough of a key's versions to merge an `op` at `time`.
-    pub fn get(
-        &mut self,
-        key: &[u8],
-        time: Micros,
-        op: Op,
-        is_in_order: bool,
-    ) -> Result<Option<RowVersions>> {
-        let older = self.runs.iter().take_while(|run| run.newest < time).count();
-        let mut look = |is_beaten: &dyn Fn(&Run) -> bool| -> Result<_> {
-            let mut versions = None;
-            for (at, run) in self.runs.iter_mut().enumerate().rev() {
-                if !(at < older && is_beaten(run) || run.is_gone()) {
-                    versions = join(versions, run.get(&mut self.blocks, key, is_in_order)?);
-                }
-            }
-            Ok(versions)
-        };
-        match look(&|run| op == Op::Update || run.is_bare)? {
-            // That a key is dead may be outdated by an insert in a run that was left out.
-            Some(versions) if op != Op::Update && versions.is_tombstone() => look(&|_| false),
-            versions => Ok(versions),
-        }
+    /// See [`Runs::get`].
+    pub fn get(&mut self, key: &[u8], time: Micros, op: Op, is_in_order: bool) -> Result<Option<RowVersions>> {
+        let runs = Runs { list: &self.runs, edition: self.edition };
+        runs.get((&mut self.blocks, &mut self.cursors), key, time, op, is_in_order)
     }
 
     /// Gives the undated entries a time, and if it `rewrites` them stores that in each.
     pub fn date(&mut self, time: Micros, rewrites: bool) -> Result<()> {
         for run in self.runs.iter_mut().filter(|run| run.newest == UNDATED) {
-            (run.newest, run.cursor) = (time, None);
+            run.newest = time;
             let mut cursor = Cursor::new(run.named());
             cursor.load(&mut self.blocks, &[])?;
             while rewrites && cursor.entry().is_some() {
@@ -200,7 +244,7 @@ impl Spilled {
             cursor.seek(&mut self.blocks, key)?;
             let Some((_, versions)) = cursor.entry().filter(|it| it.0 == key) else { continue };
             run.tombstones -= u64::from(RowVersions::encodes_tombstone(versions));
-            (run.entries, run.cursor) = (run.entries - 1, None);
+            (run.entries, self.edition) = (run.entries - 1, new_edition());
             cursor.load(&mut self.blocks, key)?;
             self.blocks.rewrite(&mut cursor, |other| other != key)?;
         }
@@ -278,7 +322,6 @@ impl Spilled {
             }
         }
         builder.finish(blocks, run.id)?;
-        run.cursor = None;
         if is_done {
             sources.iter().try_for_each(|id| blocks.delete_some(*id, u32::MAX).map(drop))?;
             self.runs.retain(|run| !sources.contains(&run.id));

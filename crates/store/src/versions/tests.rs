@@ -64,7 +64,7 @@ fn any_versions_unpack_to_the_same_bytes_and_a_tombstone_takes_under_half_the_ro
     let (now, week) = (1_800_000_000_000_000, 604_800_000_000);
     let mut sizes = |versions: &RowVersions| {
         words.pack(&encoded(versions), &mut packed);
-        words.unpack(&packed, &mut unpacked).unwrap();
+        words.unpack(&packed, &mut RowVersions::default(), &mut unpacked).unwrap();
         assert_eq!(unpacked, encoded(versions), "{versions:?}");
         (packed.len(), unpacked.len())
     };

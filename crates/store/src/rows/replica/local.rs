@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meshrow_core::ids::{HlcTimestamp, Micros};
-use meshrow_core::rows::{EffectReader, Knew, Op, RowVersions, put_knew};
+use meshrow_core::rows::{EffectReader, Knew, Op, put_knew};
 use meshrow_core::threshold::{self, Threshold};
 use meshrow_core::writer::SORTED_BYTES;
 use rusqlite::Connection;
 
 use super::Replica;
+use crate::rows::change::Listed;
 use crate::sql::script::conflict;
 use crate::{Error, Result, Spool, View};
 
@@ -40,7 +41,7 @@ impl Replica {
             (EffectReader::new(rows), since >= self.versions.pruned());
         while is_alone && let Some(effect) = effects.read()? {
             // An insert may be an upsert whose row has been deleted since it was first tried.
-            if self.encode_key(effect)? {
+            if self.layouts.admit(effect, &mut self.key)?.is_some() {
                 let known = self.versions.get(&self.key, HlcTimestamp::default(), Op::Update)?;
                 let is_locked = self.locked.get(&effect.table).is_some_and(|time| *time > since);
                 is_alone = known.is_none_or(|versions| versions.newest() <= since)
@@ -77,21 +78,25 @@ impl Replica {
         let (mut effects, mut deps) =
             (std::mem::take(&mut self.reader).reused(rows), BTreeMap::new());
         let (mut read, mut said, pruned) = (0, Knew::Own, self.versions.pruned());
-        let mut row_count = 0;
+        let (mut row_count, layouts, mut key) = (0, self.layouts.clone(), std::mem::take(&mut self.key));
+        self.judge.pruned = pruned;
+        self.judge.verdicts.clear();
         // The bytes are copied only once they must change, so updates alone cost nothing.
         let mut copy: Option<Spool> = None;
         while let Some((effect, body)) = effects.read_with_body()? {
             let captured = effect.knew;
             // A migration's effects come here before their schema does.
-            let has_table = match unchanged {
-                Some(_) => self.encode_key(effect)?,
-                None => self.encode_key_if_known(effect)?.is_some(),
+            let layout = match unchanged {
+                Some(_) => layouts.admit(effect, &mut key)?,
+                None => layouts.find(effect, &mut key)?,
             };
-            if has_table {
+            if let Some(layout) = layout {
                 // An update needs the row's insert, however old.
                 let back_to = if effect.op == Op::Update { HlcTimestamp::default() } else { stamp };
-                let known = self.versions.get(&self.key, back_to, effect.op)?;
-                let mut versions = known.unwrap_or_else(|| RowVersions::forgotten(true));
+                if !self.versions.read(&key, back_to, effect.op, &mut self.judge.versions)? {
+                    self.judge.forget(true);
+                }
+                let versions = &self.judge.versions;
                 if versions.stamps().any(|other| other > stamp) {
                     // Peers would let the write lose, so it must not stand here.
                     return Err(Error::Unappliable("its stamp is older than a row's".into()));
@@ -101,20 +106,20 @@ impl Replica {
                     let last = deps.entry(since.origin).or_insert(since);
                     *last = since.max(*last);
                 }
-                let view = view.as_mut().map(|view| view.of_row(&self.key));
+                let view = view.as_mut().map(|view| view.of_row(&key));
                 effect.knew = match (versions.life.knew(stamp, pruned), view) {
                     _ if effect.op == Op::Update || !self.has_causal_deletes => Knew::Own,
                     (Knew::Delete(newest), Some(view)) if !view.fleet_state().holds(newest) => {
-                        view.knew(&self.key, stamp, captured)?
+                        view.knew(&key, stamp, captured)?
                     }
                     (knew, _) => knew,
                 };
                 if let Some(conn) = unchanged {
-                    self.merge_into(conn, stamp, effect, versions)?;
-                    self.direct.bound_indexes()?;
+                    let (judge, site) = &mut self.site(conn);
+                    Listed::lend((layout, &key), stamp, effect, |it| judge.rule(site, &[it]))?;
                 } else {
-                    versions.merge(stamp, effect, pruned, |_| Ok::<_, Error>(None))?;
-                    self.versions.put(&self.key, versions)?;
+                    self.judge.hear((layout, &key), stamp, (&*effect).into(), |_| Ok::<_, Error>(None))?;
+                    self.versions.set(&key, &self.judge.versions)?;
                 }
             }
             if effect.knew != captured && copy.is_none() {
@@ -132,6 +137,7 @@ impl Replica {
             }
             (read, row_count) = (body.end, row_count + 1);
         }
+        self.key = key;
         if rows.len() < SORTED_BYTES {
             self.reader = effects.reused(&[]);
         }

@@ -1,4 +1,4 @@
-//! Measures a whole data directory, without network, as it takes the Larkspan workload from a peer.
+//! Measures a whole data directory, without network, as it takes a workload from a peer.
 //!
 //!     cargo run --release -p meshrow-store --example apply -- DIR/data.db --load
 //!     cargo run --release -p meshrow-disk --example drive -- DIR
@@ -30,14 +30,20 @@ use meshrow_core::ids::{MemberId, OriginId, TxnId};
 use meshrow_core::rows::{Effect, Op, Value, encode};
 use meshrow_core::txn::Txn;
 use meshrow_disk::{Directory, Disk, Notice, Options};
-use meshrow_workload::Table;
+use meshrow_workload::{Shape, Table};
 
 use crate::host::{Host, block_on, member_info};
 use crate::meter::{Meter, percentiles};
+use crate::traffic::{Data, Keys};
 
 #[derive(Parser)]
 struct Args {
     dir: PathBuf,
+    /// As the file was loaded. Only Larkspan's has the tables that this node's own writes need.
+    #[arg(long, default_value = "larkspan")]
+    shape: Shape,
+    #[arg(long, default_value = "zipf")]
+    keys: Keys,
     #[arg(long, default_value_t = 4_000_000)]
     rows: u64,
     #[arg(long, default_value_t = fastrand::u64(..))]
@@ -83,8 +89,8 @@ fn main() {
     let origins = if args.members == 0 { vec![peer] } else { start_members(&host, args.members) };
     let mut state = host.disk.with_fleet_state(FleetState::clone);
     let (clock, mut rng) = (state.clock(), fastrand::Rng::with_seed(args.seed));
-    let data = traffic::dataset(args.rows);
-    let writes = traffic::writes(&data, args.seed, args.rate);
+    let data = Data::new(args.shape, args.rows);
+    let writes = data.writes(args.keys, args.seed, args.rate);
     let tick_of = |due: Duration| {
         Duration::from_micros(args.tick) * (due.as_micros() as u64 / args.tick) as u32
     };

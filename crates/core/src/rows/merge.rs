@@ -90,7 +90,12 @@ impl Life {
         }
     }
 
-    fn era_of<V>(&self, stamp: HlcTimestamp, effect: &EffectRef<V>, own_pruned: Micros) -> HlcTimestamp {
+    fn era_of<V>(
+        &self,
+        stamp: HlcTimestamp,
+        effect: &EffectRef<V>,
+        own_pruned: Micros,
+    ) -> HlcTimestamp {
         let none = HlcTimestamp::default();
         let era = match (effect.op, effect.knew) {
             (_, Knew::Own) => stamp,
@@ -215,7 +220,11 @@ impl RowVersions {
         Ok(if newer.is_empty() { Write::Whole } else { Write::Under(newer) })
     }
 
-    fn update<V: Clone + Into<Value>>(&mut self, stamp: HlcTimestamp, cells: &[(ColumnId, V)]) -> Write {
+    fn update<V: Clone + Into<Value>>(
+        &mut self,
+        stamp: HlcTimestamp,
+        cells: &[(ColumnId, V)],
+    ) -> Write {
         let lost: Vec<ColumnId> =
             self.assigned.iter().filter(|(_, at)| *at > stamp).map(|(column, _)| *column).collect();
         let won = || cells.iter().filter(|(column, _)| !lost.contains(column));
@@ -233,7 +242,9 @@ impl RowVersions {
         match won().count() {
             count if count == 0 || !shows => Write::Nothing,
             count if count == cells.len() => Write::Whole,
-            _ => Write::Only(won().map(|(column, value)| (*column, value.clone().into())).collect()),
+            _ => {
+                Write::Only(won().map(|(column, value)| (*column, value.clone().into())).collect())
+            }
         }
     }
 

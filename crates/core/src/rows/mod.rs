@@ -16,8 +16,7 @@ mod value;
 mod varint;
 
 pub use codec::{
-    DecodeError, EffectReader, EffectWriter, KeylessWriter, decode, encode, put_alone,
-    put_knew,
+    DecodeError, EffectReader, EffectWriter, KeylessWriter, decode, encode, put_alone, put_knew,
 };
 pub use effect::{Cell, CellRef, ColumnId, Effect, EffectRef, Knew, Op, TableId};
 pub use long::LongValue;

@@ -1,4 +1,4 @@
-//! Measures the store alone, without log or network, as it applies the Larkspan workload.
+//! Measures the store alone, without log or network, as it applies a workload.
 //!
 //!     cargo run --release -p meshrow-store --example apply -- DIR/data.db --load
 //!
@@ -15,10 +15,10 @@ use clap::Parser;
 use meshrow_core::ids::{HlcTimestamp, OriginId, SECOND};
 use meshrow_core::writer::SORTED_BYTES;
 use meshrow_store::Database;
-use meshrow_workload::Dataset;
+use meshrow_workload::Shape;
 
 use crate::meter::{Meter, percentiles};
-use crate::traffic::{START, Txn};
+use crate::traffic::{Data, Keys, START, Txn};
 
 #[derive(Parser)]
 struct Args {
@@ -26,6 +26,11 @@ struct Args {
     /// Create the file, which takes as much memory, and stop.
     #[arg(long)]
     load: bool,
+    /// As `meshrow bench` has it.
+    #[arg(long, default_value = "larkspan")]
+    shape: Shape,
+    #[arg(long, default_value = "zipf")]
+    keys: Keys,
     #[arg(long, default_value_t = 4_000_000)]
     rows: u64,
     #[arg(long, default_value_t = fastrand::u64(..))]
@@ -70,7 +75,7 @@ struct Args {
 fn main() -> Result<()> {
     meshrow_store::configure();
     let args = Args::parse();
-    let (data, started) = (traffic::dataset(args.rows), Instant::now());
+    let (data, started) = (Data::new(args.shape, args.rows), Instant::now());
     let mut db = if args.load { Database::open_scratch } else { Database::open }(&args.file)?;
     println!("opened in {:.2?}", started.elapsed());
     if args.load { load(&mut db, &data) } else { run(&mut db, &data, &args) }?;
@@ -91,14 +96,14 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn load(db: &mut Database, data: &Dataset) -> Result<()> {
-    let schema = meshrow_schema::plan(db.catalog(), &[meshrow_workload::SCHEMA])?;
+fn load(db: &mut Database, data: &Data) -> Result<()> {
+    let schema = meshrow_schema::plan(db.catalog(), &data.schema())?;
     db.connection().execute_batch("PRAGMA cache_size = -16000000")?;
     db.begin()?;
     db.apply_schema(&schema.encode())?;
     let (made, txns) = std::sync::mpsc::sync_channel(64);
     std::thread::scope(|scope| {
-        scope.spawn(move || traffic::load(data).try_for_each(|rows| made.send(rows)));
+        scope.spawn(move || data.load().try_for_each(|rows| made.send(rows)));
         txns.into_iter().zip(1..).try_for_each(|(rows, time)| {
             db.apply_rows(HlcTimestamp { time, origin: OriginId(0) }, &rows)?;
             db.prune_step(time, usize::MAX).map(drop)
@@ -110,7 +115,7 @@ fn load(db: &mut Database, data: &Dataset) -> Result<()> {
     Ok(db.commit()?)
 }
 
-fn run(db: &mut Database, data: &Dataset, args: &Args) -> Result<()> {
+fn run(db: &mut Database, data: &Data, args: &Args) -> Result<()> {
     if !args.unpacked {
         db.allow_packed_versions();
     }
@@ -122,7 +127,7 @@ fn run(db: &mut Database, data: &Dataset, args: &Args) -> Result<()> {
         }
         db.commit()?;
     }
-    let writes = traffic::writes(data, args.seed, args.rate);
+    let writes = data.writes(args.keys, args.seed, args.rate);
     let txns: Vec<_> =
         writes.take_while(|t| t.due.as_secs() < args.warm_up + args.seconds).collect();
     let (warm_up, measured) =

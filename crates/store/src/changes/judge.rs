@@ -6,9 +6,9 @@ use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{Op, Value};
 use rusqlite::Connection;
 
+use super::Source;
 use super::rows::Rows;
 use super::stream::{Part, PartReader, malformed};
-use super::Source;
 use crate::Result;
 use crate::rows::judge;
 use crate::rows::verdicts::{Verdicts, lend_cells};

@@ -93,7 +93,11 @@ impl<'a> Copier<'a> {
     #[inline]
     fn value(&self, value: ValueRef<'_>, earlier: Option<ValueRef<'a>>) -> ValueRef<'a> {
         let keep = |bytes: &[u8]| match earlier {
-            Some(ValueRef::Text(same) | ValueRef::Blob(same)) if bytes.len() > 16 && same == bytes => same,
+            Some(ValueRef::Text(same) | ValueRef::Blob(same))
+                if bytes.len() > 16 && same == bytes =>
+            {
+                same
+            }
             _ => self.arena.alloc_slice_copy(bytes),
         };
         match value {

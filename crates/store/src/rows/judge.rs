@@ -117,7 +117,8 @@ impl Judge {
     /// The same, once it has been given the key's versions.
     pub fn rule<S: Site>(&mut self, site: &mut S, changes: &[Listed]) -> Result<(), S::Error> {
         let (first, is_update) = (&changes[0], |it: &Listed| it.effect.op == Op::Update);
-        let (is_live, is_known) = (self.versions.life.live, self.versions.stamps().next().is_some());
+        let (is_live, is_known) =
+            (self.versions.life.live, self.versions.stamps().next().is_some());
         // Updates alone find out by running.
         let must_look = is_live && is_update(first) && !changes.iter().all(is_update);
         if must_look && !site.has_row(first)? || !self.write(site, changes)? {
@@ -136,7 +137,8 @@ impl Judge {
         self.verdicts.clear();
         for change in changes {
             let stored = |column| site.cell(first, column);
-            let write = self.hear((layout, first.encoded_key), change.stamp, change.effect, stored)?;
+            let write =
+                self.hear((layout, first.encoded_key), change.stamp, change.effect, stored)?;
             match (&write, change.effect.op) {
                 (Write::Whole, op) if changes.len() == 1 => {
                     return Ok(site.write(layout, change.as_write())? || op != Op::Update);

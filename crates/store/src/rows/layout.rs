@@ -129,7 +129,11 @@ impl Layout {
 
     /// The cells of an insert that may be older than a column whose default has changed since. Nodes
     /// that had the row before that change gave it the first default, so all must.
-    pub fn completed<'c>(&'c self, op: Op, cells: &'c [CellRef<'c>]) -> Result<Cow<'c, [CellRef<'c>]>> {
+    pub fn completed<'c>(
+        &'c self,
+        op: Op,
+        cells: &'c [CellRef<'c>],
+    ) -> Result<Cow<'c, [CellRef<'c>]>> {
         let mut cells = Cow::Borrowed(cells);
         for (id, sql, known) in self.first_defaults.iter().filter(|_| op == Op::Insert) {
             if cells.iter().all(|cell| cell.0 != *id) {

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use meshrow_core::rows::{Cell, CellRef, ColumnId, Op, RowVersions, TableId, Value, ValueRef, Write};
+use meshrow_core::rows::{
+    Cell, CellRef, ColumnId, Op, RowVersions, TableId, Value, ValueRef, Write,
+};
 use meshrow_pages::{Editor, Outcome, PagesMut};
 use smallvec::SmallVec;
 
@@ -122,7 +124,12 @@ impl Verdicts {
     }
 
     /// Adds what one more effect of the present key requires.
-    pub(crate) fn add<'a>(&mut self, op: Op, cells: impl Iterator<Item = CellRef<'a>>, write: Write) {
+    pub(crate) fn add<'a>(
+        &mut self,
+        op: Op,
+        cells: impl Iterator<Item = CellRef<'a>>,
+        write: Write,
+    ) {
         if write != Write::Nothing && op != Op::Update {
             self.values.truncate(self.open());
         }
@@ -144,7 +151,11 @@ impl Verdicts {
     }
 
     /// Ends the present key's effects.
-    pub(crate) fn close_row<'a>(&mut self, layout: &Layout, key: impl Iterator<Item = ValueRef<'a>>) {
+    pub(crate) fn close_row<'a>(
+        &mut self,
+        layout: &Layout,
+        key: impl Iterator<Item = ValueRef<'a>>,
+    ) {
         let (Some(op), cells) = (self.op.take(), self.open()..self.values.len()) else { return };
         for (value, column) in key.zip(layout.key_columns()) {
             // A new row's cells may give its key another spelling.

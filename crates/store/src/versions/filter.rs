@@ -31,7 +31,11 @@ impl Filter {
     /// For a run that does not grow any more.
     pub fn new(keys: u64) -> Option<Self> {
         let words = || (0..=keys / KEYS_PER_WORD).map(|_| AtomicU64::new(0)).collect();
-        (keys <= MOST_KEYS).then(|| Self { words: words(), cursor: None.into(), is_whole: false.into() })
+        (keys <= MOST_KEYS).then(|| Self {
+            words: words(),
+            cursor: None.into(),
+            is_whole: false.into(),
+        })
     }
 
     /// Whether the run is known to lack the key. If it cannot tell yet, the filter grows.

@@ -120,7 +120,13 @@ impl Versions {
     }
 
     /// The same, in the memory that `out` has. Says `false` if there are none.
-    pub fn read(&mut self, key: &[u8], stamp: HlcTimestamp, op: Op, out: &mut RowVersions) -> Result<bool> {
+    pub fn read(
+        &mut self,
+        key: &[u8],
+        stamp: HlcTimestamp,
+        op: Op,
+        out: &mut RowVersions,
+    ) -> Result<bool> {
         let is_recent = self.known().read_recent(key, out)?;
         self.pass(key, is_recent)?;
         let is_in_order = self.bulk.as_ref().is_some_and(Bulk::is_in_order);

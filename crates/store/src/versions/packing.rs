@@ -124,7 +124,12 @@ impl Words {
     }
 
     /// Replaces `out` with the encoded versions that were packed. `versions` is room to work in.
-    pub fn unpack(&self, mut packed: &[u8], versions: &mut RowVersions, out: &mut Vec<u8>) -> Option<()> {
+    pub fn unpack(
+        &self,
+        mut packed: &[u8],
+        versions: &mut RowVersions,
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
         let (input, list) = (&mut packed, &self.list);
         let word =
             |input: &mut &[u8]| list.get(usize::try_from(take_varint(input)?).ok()?).copied();

@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use super::blocks::{Blocks, Builder, Cursor, Named, RunId, Source, after, is_expired};
 use super::filter::Filter;
-use super::packing::Words;
 use super::scan::Joined;
 use super::{UNDATED, damaged, decode, join};
 use crate::rows::direct::Direct;
@@ -219,7 +218,13 @@ impl Spilled {
     }
 
     /// See [`Runs::get`].
-    pub fn get(&mut self, key: &[u8], time: Micros, op: Op, is_in_order: bool) -> Result<Option<RowVersions>> {
+    pub fn get(
+        &mut self,
+        key: &[u8],
+        time: Micros,
+        op: Op,
+        is_in_order: bool,
+    ) -> Result<Option<RowVersions>> {
         let runs = Runs { list: &self.runs, edition: self.edition };
         runs.get((&mut self.blocks, &mut self.cursors), key, time, op, is_in_order)
     }

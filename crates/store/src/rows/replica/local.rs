@@ -78,7 +78,8 @@ impl Replica {
         let (mut effects, mut deps) =
             (std::mem::take(&mut self.reader).reused(rows), BTreeMap::new());
         let (mut read, mut said, pruned) = (0, Knew::Own, self.versions.pruned());
-        let (mut row_count, layouts, mut key) = (0, self.layouts.clone(), std::mem::take(&mut self.key));
+        let (mut row_count, layouts, mut key) =
+            (0, self.layouts.clone(), std::mem::take(&mut self.key));
         self.judge.pruned = pruned;
         self.judge.verdicts.clear();
         // The bytes are copied only once they must change, so updates alone cost nothing.
@@ -118,7 +119,8 @@ impl Replica {
                     let (judge, site) = &mut self.site(conn);
                     Listed::lend((layout, &key), stamp, effect, |it| judge.rule(site, &[it]))?;
                 } else {
-                    self.judge.hear((layout, &key), stamp, (&*effect).into(), |_| Ok::<_, Error>(None))?;
+                    self.judge
+                        .hear((layout, &key), stamp, (&*effect).into(), |_| Ok::<_, Error>(None))?;
                     self.versions.set(&key, &self.judge.versions)?;
                 }
             }

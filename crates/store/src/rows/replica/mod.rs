@@ -42,7 +42,18 @@ impl Replica {
     pub fn new(versions: Versions, direct: &Direct) -> Self {
         let (layouts, tables, judge, locked, key, reader, arena) = Default::default();
         let (direct, has_causal_deletes) = (direct.clone(), true);
-        Self { layouts, tables, versions, direct, judge, has_causal_deletes, locked, key, reader, arena }
+        Self {
+            layouts,
+            tables,
+            versions,
+            direct,
+            judge,
+            has_causal_deletes,
+            locked,
+            key,
+            reader,
+            arena,
+        }
     }
 
     pub fn set_layouts(&mut self, layouts: &[Arc<Layout>], last_table_id: TableId) {

@@ -36,7 +36,10 @@ enum Gathering {
     None,
     All,
     /// Those that follow too many `descents` from the `last` key. Origins sort most large transactions.
-    OnceUnsorted { descents: u64, last: Vec<u8> },
+    OnceUnsorted {
+        descents: u64,
+        last: Vec<u8>,
+    },
 }
 
 impl Gathering {
@@ -56,7 +59,12 @@ impl Gathering {
 impl Replica {
     /// Merges the transactions, and gives the number of each one's effects. A fork passes the folder in which its
     /// changes to indexes may wait until the end, so that each page of an index is written once.
-    pub fn apply(&mut self, conn: &Connection, txns: &[Stamped], scratch: Option<&Path>) -> Result<Vec<u64>> {
+    pub fn apply(
+        &mut self,
+        conn: &Connection,
+        txns: &[Stamped],
+        scratch: Option<&Path>,
+    ) -> Result<Vec<u64>> {
         match txns.iter().map(|(_, rows)| rows.len()).sum::<usize>() {
             bytes if bytes < SORTED.get() => self.merge(conn, txns, Gathering::None),
             bytes if bytes >= IN_BULK.get() && txns.len() == 1 => self.in_bulk(scratch, |it| {
@@ -78,7 +86,12 @@ impl Replica {
         done.and_then(|done| ended.map(|()| done))
     }
 
-    fn merge(&mut self, conn: &Connection, txns: &[Stamped], mut gathering: Gathering) -> Result<Vec<u64>> {
+    fn merge(
+        &mut self,
+        conn: &Connection,
+        txns: &[Stamped],
+        mut gathering: Gathering,
+    ) -> Result<Vec<u64>> {
         let (layouts, mut counts) = (self.layouts.clone(), vec![0; txns.len()]);
         let (mut key, mut arena) = (std::mem::take(&mut self.key), std::mem::take(&mut self.arena));
         let first = txns.first().map_or(&[][..], |it| it.1);
@@ -129,7 +142,9 @@ impl Replica {
         direct.with_indexes_last(|| {
             judge.settle_all(site, lot, |_, _, outcome| {
                 keys += 1;
-                outcome.and_then(|()| if keys % FLUSH_KEYS == 0 { Ok(conn.cache_flush()?) } else { Ok(()) })
+                outcome.and_then(|()| {
+                    if keys % FLUSH_KEYS == 0 { Ok(conn.cache_flush()?) } else { Ok(()) }
+                })
             })
         })?;
         lot.clear();

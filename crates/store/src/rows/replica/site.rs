@@ -51,7 +51,13 @@ impl Site for WholeFile<'_> {
         }));
     }
 
-    fn versions(&mut self, key: &[u8], stamp: HlcTimestamp, op: Op, out: &mut RowVersions) -> Result<bool> {
+    fn versions(
+        &mut self,
+        key: &[u8],
+        stamp: HlcTimestamp,
+        op: Op,
+        out: &mut RowVersions,
+    ) -> Result<bool> {
         self.versions.read(key, stamp, op, out)
     }
 
@@ -60,9 +66,9 @@ impl Site for WholeFile<'_> {
         let (table, mut is_found) = (self.table(of.layout), false);
         let key = Vec::from_iter(of.key.iter().copied().map(lent));
         match table.rows_by_key(conn, &key, |_| {
-is_found = true;
-true
-})? {
+            is_found = true;
+            true
+        })? {
             true => Ok(is_found),
             false => table.has(conn, &key_of(of)),
         }

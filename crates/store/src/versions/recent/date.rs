@@ -24,7 +24,8 @@ impl Recent {
     }
 
     fn date_chunk(&mut self, at: usize, time: Micros) -> Result<()> {
-        let (id, old) = (self.queue.chunks.first_id + at as i64, self.queue.chunks.queue[at].bytes.clone());
+        let (id, old) =
+            (self.queue.chunks.first_id + at as i64, self.queue.chunks.queue[at].bytes.clone());
         let (mut new, mut dater) = (Vec::with_capacity(old.len()), Dater::new(time));
         let (mut offset, mut moved) = (0, Vec::new());
         while (offset as usize) < old.len() {

@@ -126,9 +126,9 @@ impl Direct {
             for change in window {
                 let cells = (1..).zip(change.cells());
                 let outcome = match change.statement {
-                    0 => editor.upsert(pages, table, change.key(), cells),
-                    3 => editor.delete(pages, table, change.key()),
-                    _ => editor.update(pages, table, change.key(), cells),
+                    0 => editor.upsert(pages, &*table, change.key(), cells),
+                    3 => editor.delete(pages, &*table, change.key()),
+                    _ => editor.update(pages, &*table, change.key(), cells),
                 };
                 assert_ne!(outcome.unwrap(), Outcome::Declined);
             }

@@ -1,6 +1,7 @@
 //! Changes rows, and their entries in indexes.
 
 mod ends;
+mod subtrees;
 
 use std::io;
 
@@ -8,7 +9,7 @@ use crate::btree::{Position, WINDOW};
 use crate::error::{Parsed, damaged};
 use crate::index_changes::{IndexChanges, SetAside};
 use crate::record::{self, OwnedValues, ValueList};
-use crate::{Entry, Kind, Pages, PagesMut, Result, Row, Sorting, Table, Tree, ValueRef};
+use crate::{Entry, Kind, Pages, PagesMut, Result, Row, Rows, Sorting, Table, Tree, ValueRef};
 
 #[must_use]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,14 +118,14 @@ impl Editor {
     pub fn warm<'t, 'k, K: IntoIterator<Item = ValueRef<'k>>>(
         &mut self,
         pages: &impl Pages,
-        keys: impl IntoIterator<Item = (&'t Table, K)>,
+        keys: impl IntoIterator<Item = (impl Into<Rows<'t>>, K)>,
     ) {
         let mut values = smallvec::SmallVec::<[_; 3 * WINDOW]>::new();
         let mut trees = smallvec::SmallVec::<[_; WINDOW]>::new();
         for (table, key) in keys.into_iter().take(WINDOW) {
             let start = values.len();
             values.extend(key);
-            trees.push((table.key_tree(), start..values.len()));
+            trees.push((table.into().key_tree(), start..values.len()));
         }
         let keys = trees.iter().map(|(tree, key)| (*tree, &values[key.clone()]));
         self.position.warm(pages, keys);
@@ -133,57 +134,57 @@ impl Editor {
     pub fn get<'a, 'k>(
         &'a mut self,
         pages: &mut impl Pages,
-        table: &'a Table,
+        rows: impl Into<Rows<'a>>,
         key: impl IntoIterator<Item = ValueRef<'k>>,
     ) -> Result<Found<'a>> {
-        let mut admitted = ValueList::new();
+        let (rows @ Rows { table, .. }, mut admitted) = (rows.into(), ValueList::new());
         let Some(()) = table.admit_key(key, &mut admitted) else { return Ok(Found::Declined) };
-        let Some(rowid) = self.read(pages, table, &admitted)? else { return Ok(Found::Missing) };
+        let Some(rowid) = self.read(pages, rows, &admitted)? else { return Ok(Found::Missing) };
         table.row(Entry { rowid, record: &self.records[0] }).map(Found::Row)
     }
 
     /// `INSERT OR REPLACE`, except that a row keeps its rowid. A column that has no cell takes its
     /// default, and cells of the key's columns are ignored.
-    pub fn upsert<'k, 'c>(
+    pub fn upsert<'t, 'k, 'c>(
         &mut self,
         pages: &mut impl PagesMut,
-        table: &Table,
+        rows: impl Into<Rows<'t>>,
         key: impl IntoIterator<Item = ValueRef<'k>>,
         cells: impl IntoIterator<Item = (usize, ValueRef<'c>)>,
     ) -> Result<Outcome> {
-        self.edit(pages, table, Op::Upsert, key, cells)
+        self.edit(pages, rows.into(), Op::Upsert, key, cells)
     }
 
-    pub fn update<'k, 'c>(
+    pub fn update<'t, 'k, 'c>(
         &mut self,
         pages: &mut impl PagesMut,
-        table: &Table,
+        rows: impl Into<Rows<'t>>,
         key: impl IntoIterator<Item = ValueRef<'k>>,
         cells: impl IntoIterator<Item = (usize, ValueRef<'c>)>,
     ) -> Result<Outcome> {
-        self.edit(pages, table, Op::Update, key, cells)
+        self.edit(pages, rows.into(), Op::Update, key, cells)
     }
 
-    pub fn delete<'k>(
+    pub fn delete<'t, 'k>(
         &mut self,
         pages: &mut impl PagesMut,
-        table: &Table,
+        rows: impl Into<Rows<'t>>,
         key: impl IntoIterator<Item = ValueRef<'k>>,
     ) -> Result<Outcome> {
-        self.edit(pages, table, Op::Delete, key, [])
+        self.edit(pages, rows.into(), Op::Delete, key, [])
     }
 
     /// Goes to the row with this key, copies its record, and gives its rowid.
     fn read(
         &mut self,
         pages: &mut impl Pages,
-        table: &Table,
+        rows: Rows<'_>,
         key: &[ValueRef<'_>],
     ) -> Result<Option<i64>> {
-        if !self.position.find(pages, table.key_tree(), key)? {
+        if !self.position.find(pages, rows.key_tree(), key)? {
             return Ok(None);
         }
-        self.read_found(pages, table, key).map(Some)
+        self.read_found(pages, rows.table, key).map(Some)
     }
 
     /// The same, from the entry in the tree of keys at which it is.
@@ -230,7 +231,7 @@ impl Editor {
     fn edit<'k, 'c>(
         &mut self,
         pages: &mut impl PagesMut,
-        table: &Table,
+        rows @ Rows { table, tree }: Rows<'_>,
         op: Op,
         given_key: impl IntoIterator<Item = ValueRef<'k>>,
         cells: impl IntoIterator<Item = (usize, ValueRef<'c>)>,
@@ -240,7 +241,7 @@ impl Editor {
         }
         let mut key = ValueList::new();
         let Some(()) = table.admit_key(given_key, &mut key) else { return Ok(Outcome::Declined) };
-        let (rowid, exists) = match self.read(pages, table, &key)? {
+        let (rowid, exists) = match self.read(pages, rows, &key)? {
             None if op != Op::Upsert => return Ok(Outcome::Missing),
             None => (self.make_way(pages, table, &key)?, false),
             found => (found, true),
@@ -255,7 +256,7 @@ impl Editor {
         }
         let (position, entry) = (&mut self.position, Entry { rowid, record: &self.records[1] });
         match (op, table.tree.kind()) {
-            (Op::Delete, Kind::Index) => position.remove(pages, &table.tree, &key),
+            (Op::Delete, Kind::Index) => position.remove(pages, tree, &key),
             (Op::Delete, Kind::Rowid) => {
                 position.remove(pages, &table.tree, &[ValueRef::Integer(rowid)])
             }

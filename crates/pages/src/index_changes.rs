@@ -3,6 +3,8 @@
 use std::io;
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use crate::btree::{Position, WINDOW};
 use crate::error::damaged;
 use crate::record::{self, ValueList};
@@ -21,6 +23,14 @@ struct Change {
     record: Range<usize>,
     sort_key: Range<usize>,
     adds: bool,
+}
+
+/// An entry to add to an index, or to remove.
+#[derive(Clone, Copy)]
+pub struct IndexChange<'a> {
+    pub tree: &'a Tree,
+    pub record: &'a [u8],
+    pub adds: bool,
 }
 
 /// Changes that are too many for memory.
@@ -114,31 +124,40 @@ impl IndexChanges {
 
     /// Leaves none, even if it fails.
     pub fn apply(&mut self, pages: &mut impl PagesMut, position: &mut Position) -> Result<()> {
-        let apply = |window| self.apply_window(pages, position, window);
-        let outcome = self.changes.chunks(WINDOW).try_for_each(apply);
+        let outcome = change_entries(pages, position, self.iter());
         self.truncate(0);
         outcome
     }
 
-    fn apply_window(
-        &self,
-        pages: &mut impl PagesMut,
-        position: &mut Position,
-        window: &[Change],
-    ) -> Result<()> {
-        let record = |change: &Change| &self.records[change.record.clone()];
+    pub fn iter(&self) -> impl Iterator<Item = IndexChange<'_>> {
+        self.changes.iter().map(|Change { tree, record, adds, .. }| IndexChange {
+            tree,
+            record: &self.records[record.clone()],
+            adds: *adds,
+        })
+    }
+}
+
+pub(crate) fn change_entries<'a>(
+    pages: &mut impl PagesMut,
+    position: &mut Position,
+    changes: impl Iterator<Item = IndexChange<'a>>,
+) -> Result<()> {
+    let mut changes = changes.peekable();
+    while changes.peek().is_some() {
+        let window = SmallVec::<[_; WINDOW]>::from_iter(changes.by_ref().take(WINDOW));
         let mut values =
             ValueList::with_capacity(window.iter().map(|it| it.tree.parts.len()).sum());
-        window.iter().for_each(|change| values.extend(record::values(record(change))));
+        window.iter().for_each(|change| values.extend(record::values(change.record)));
         let keys =
             || window.iter().scan(&values[..], |rest, it| rest.split_off(..it.tree.parts.len()));
-        position.warm(pages, window.iter().map(|change| &change.tree).zip(keys()));
+        position.warm(pages, window.iter().map(|change| change.tree).zip(keys()));
         for (change, key) in window.iter().zip(keys()) {
-            match (change.adds, position.find(pages, &change.tree, key)?) {
+            match (change.adds, position.find(pages, change.tree, key)?) {
                 (true, false) => {
-                    position.insert(pages, Entry { rowid: 0, record: record(change) })?
+                    position.insert(pages, Entry { rowid: 0, record: change.record })?
                 }
-                (false, true) => position.remove(pages, &change.tree, key)?,
+                (false, true) => position.remove(pages, change.tree, key)?,
                 _ => {
                     return Err(damaged(
                         position.page_number(),
@@ -147,6 +166,6 @@ impl IndexChanges {
                 }
             }
         }
-        Ok(())
     }
+    Ok(())
 }

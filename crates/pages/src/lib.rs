@@ -25,13 +25,14 @@ pub mod wal;
 pub use rusqlite::types::ValueRef;
 
 pub use self::btree::{
-    Builder, Cursor, Entry, Kind, LoosePage, Signposts, Tree, clear_tree, tree_pages,
+    Builder, Cursor, Cut, Entry, Kind, LoosePage, Signposts, Tree, Uneven, clear_tree, tree_pages,
 };
 pub use self::editor::{Editor, Found, Indexes, Outcome};
 pub use self::error::{Error, Result};
 pub use self::free::{LOCK_BYTE, Trunk, allocate, release};
 pub use self::index_build::build_index;
+pub use self::index_changes::IndexChange;
 pub use self::order::has_zero;
 pub use self::sort::{Sorted, Sorter, Sorting};
 pub use self::source::{Memory, Pages, PagesMut};
-pub use self::table::{Row, Table, Unsupported};
+pub use self::table::{Row, Rows, Table, Unsupported};

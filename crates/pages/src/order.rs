@@ -2,6 +2,8 @@
 
 use std::cmp::Ordering;
 
+use parking_lot::Mutex;
+
 use crate::ValueRef::{self, Blob, Integer, Null, Real, Text};
 use crate::record;
 
@@ -31,6 +33,16 @@ pub(crate) struct Part {
 }
 
 impl Part {
+    /// A copy that lasts. Few orders differ, and threads then share no count of references.
+    pub fn keep(parts: &[Self]) -> &'static [Self] {
+        static KEPT: Mutex<Vec<&'static [Part]>> = Mutex::new(Vec::new());
+        let mut kept = KEPT.lock();
+        kept.iter()
+            .copied()
+            .find(|it| *it == parts)
+            .unwrap_or_else(|| kept.push_mut(parts.to_vec().leak()))
+    }
+
     #[inline(always)]
     pub fn compare(self, a: ValueRef<'_>, b: ValueRef<'_>) -> Ordering {
         let order = match (a, b) {

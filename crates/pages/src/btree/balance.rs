@@ -6,6 +6,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::Kind;
+use super::mend::Uneven;
 use super::page::{Format, Page};
 use crate::error::{Parsed, damaged};
 use crate::record::put_varint;
@@ -90,6 +91,9 @@ impl Node {
 #[derive(Default)]
 pub(super) struct Balancer {
     arena: Vec<u8>,
+    /// The root of the whole tree, while paths begin at the first page of a subtree.
+    pub within: Option<u32>,
+    pub uneven: Vec<Uneven>,
 }
 
 impl Balancer {
@@ -103,14 +107,66 @@ impl Balancer {
         body: &[u8],
     ) -> Result<()> {
         body.clone_into(&mut self.arena);
-        let (mut number, mut node) = (here.page, self.load(pages, kind, here.page)?);
-        let mut had = node.used();
+        let mut node = self.load(pages, kind, here.page)?;
+        let had = node.used();
         let appends = here.cell == node.cells.len() && are_last(pages, kind, ancestors)?;
         match change {
             Change::Insert => node.cells.insert(here.cell, Cell { child: 0, body: 0..body.len() }),
             Change::Update | Change::Replace => node.cells[here.cell].body = 0..body.len(),
             Change::Remove => drop(node.cells.remove(here.cell)),
         }
+        self.settle(pages, ancestors, (here.page, node), had, appends)
+    }
+
+    /// Puts the cells of an index's inner page in the place that it has in its parent, and frees it.
+    pub fn graft(
+        &mut self,
+        pages: &mut impl PagesMut,
+        ancestors: &mut Vec<Step>,
+        child: u32,
+    ) -> Result<()> {
+        self.arena.clear();
+        let Step { page: number, cell } = ancestors.pop().in_page(child)?;
+        let node = self.load(pages, Kind::Index, child)?;
+        let mut parent = self.load(pages, Kind::Index, number)?;
+        *parent.cells.get_mut(cell).map_or(&mut parent.right, |it| &mut it.child) = node.right;
+        parent.cells.splice(cell..cell, node.cells);
+        free::release(pages, child)?;
+        self.settle(pages, ancestors, (number, parent), 0, false)
+    }
+
+    /// Has an index's page that has no cells join its siblings.
+    pub fn join(
+        &mut self,
+        pages: &mut impl PagesMut,
+        ancestors: &mut Vec<Step>,
+        number: u32,
+    ) -> Result<()> {
+        self.arena.clear();
+        let node = self.load(pages, Kind::Index, number)?;
+        self.settle(pages, ancestors, (number, node), 1, false)
+    }
+
+    /// By how many levels the subtree at this page has grown, if paths begin at one. It counts as uneven from now on.
+    fn growth(&mut self, top: u32) -> Option<&mut u32> {
+        let root = self.within?;
+        let at = self.uneven.iter().position(|it| it.top == top).unwrap_or(self.uneven.len());
+        if at == self.uneven.len() {
+            self.uneven.push(Uneven { root, top, levels: 0, record: Vec::new() });
+        }
+        Some(&mut self.uneven[at].levels)
+    }
+
+    /// Writes a page that `had` so many bytes, and changes its siblings and ancestors as far as that needs.
+    fn settle(
+        &mut self,
+        pages: &mut impl PagesMut,
+        ancestors: &mut Vec<Step>,
+        (mut number, mut node): (u32, Node),
+        mut had: usize,
+        appends: bool,
+    ) -> Result<()> {
+        let kind = node.format.kind;
         loop {
             let (format, used) = (node.format, node.used());
             let fits = used <= format.capacity();
@@ -121,10 +177,16 @@ impl Balancer {
                 }
                 // The root keeps its number, so its cells move down.
                 None if !fits => {
+                    self.growth(number).into_iter().for_each(|levels| *levels += 1);
                     let format = Format { is_leaf: false, ..format };
                     (Node { format, cells: Vec::new(), right: free::allocate(pages)? }, 0)
                 }
                 None if used == 0 && !format.is_leaf => {
+                    match self.growth(number) {
+                        Some(0) => return self.save(pages, number, &node, 0..0),
+                        Some(levels) => *levels -= 1,
+                        None => {}
+                    }
                     let only = self.load(pages, kind, node.right)?;
                     self.save(pages, number, &only, 0..only.cells.len())?;
                     return free::release(pages, node.right);

@@ -73,8 +73,8 @@ impl Cursor {
         if place.is_exact || !self.settle(pages)? || key.len() >= self.tree.parts.len() {
             return Ok(place.is_exact);
         }
-        let (parts, number) = (self.tree.parts.clone(), self.number());
-        let order = self.entry(pages)?.and_then(|entry| order::compare(&parts, key, entry.record));
+        let (parts, number) = (self.tree.parts, self.number());
+        let order = self.entry(pages)?.and_then(|entry| order::compare(parts, key, entry.record));
         Ok(order.in_page(number)?.is_eq())
     }
 

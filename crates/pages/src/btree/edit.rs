@@ -6,19 +6,19 @@ use super::page::{Chain, Page};
 use super::search::{Key, UNKNOWN};
 use super::signpost::{self, Turn, follow, put_sort_key, signpost};
 use super::warm::{Coming, Ways, warm};
-use super::{Entry, Kind, MOST_LEVELS, Tree};
+use super::{Entry, Kind, MOST_LEVELS, Tree, Uneven};
 use crate::error::{Parsed, damaged};
-use crate::{Error, Pages, PagesMut, Result, ValueRef};
+use crate::{Error, Pages, PagesMut, Result, ValueRef, record};
 
 /// A place in a tree. It is good from a [`find`](Self::find) until the next edit.
 pub(crate) struct Position {
     sort_key: Vec<u8>,
     ways: Ways,
     coming: Coming,
-    kind: Kind,
+    pub(super) kind: Kind,
     /// The pages above it, each with the child that was taken.
-    ancestors: Vec<Step>,
-    here: Step,
+    pub(super) ancestors: Vec<Step>,
+    pub(super) here: Step,
     /// Whether nothing else changes the pages between its finds.
     is_alone: bool,
     /// If so, the root of the tree in which the path still leads to a leaf.
@@ -26,7 +26,7 @@ pub(crate) struct Position {
     /// That leaf is known to be its tree's last.
     is_in_last_leaf: bool,
     body: Vec<u8>,
-    balancer: Balancer,
+    pub(super) balancer: Balancer,
 }
 
 impl Default for Position {
@@ -106,7 +106,7 @@ impl Position {
         self.root = None;
         let (key, kind, mut number) = (Key::new(tree, key)?, tree.kind(), tree.root);
         let last = self.here;
-        self.kind = kind;
+        (self.kind, self.balancer.within) = (kind, tree.within);
         self.ancestors.clear();
         self.sort_key.clear();
         put_sort_key(&key, &mut self.sort_key);
@@ -212,14 +212,18 @@ impl Position {
     /// Adds the entry whose key was not found.
     pub fn insert(&mut self, pages: &mut impl PagesMut, entry: Entry<'_>) -> Result<()> {
         make_body(pages, self.kind, entry, Chain::default(), &mut self.body)?;
-        self.change(pages, Change::Insert)
+        self.change(pages, Change::Insert)?;
+        self.note_key(|out| out.extend_from_slice(entry.record));
+        Ok(())
     }
 
     /// Replaces the entry that was found by one with an equal key.
     pub fn replace(&mut self, pages: &mut impl PagesMut, entry: Entry<'_>) -> Result<()> {
         let old = self.chain(pages)?;
         make_body(pages, self.kind, entry, old, &mut self.body)?;
-        self.change(pages, Change::Update)
+        self.change(pages, Change::Update)?;
+        self.note_key(|out| out.extend_from_slice(entry.record));
+        Ok(())
     }
 
     /// Removes the entry that was found by this key.
@@ -245,7 +249,20 @@ impl Position {
                 self.change(pages, Change::Replace)?;
             }
         }
+        self.note_key(|out| record::encode(key.iter().copied(), out));
         old.release(pages)
+    }
+
+    /// If the last change has made its subtree uneven, keeps its key as the way there.
+    #[inline(always)]
+    fn note_key(&mut self, put_record: impl FnOnce(&mut Vec<u8>)) {
+        if let Some(uneven) = self.balancer.uneven.last_mut().filter(|it| it.record.is_empty()) {
+            put_record(&mut uneven.record);
+        }
+    }
+
+    pub fn take_uneven(&mut self) -> Vec<Uneven> {
+        std::mem::take(&mut self.balancer.uneven)
     }
 
     fn change(&mut self, pages: &mut impl PagesMut, change: Change) -> Result<()> {

@@ -4,9 +4,11 @@ mod balance;
 mod builder;
 mod clear;
 mod cursor;
+mod cut;
 mod edit;
 mod lead;
 mod loose;
+mod mend;
 mod overflow;
 mod page;
 mod search;
@@ -14,17 +16,18 @@ mod signpost;
 mod warm;
 
 use std::cmp::Ordering;
-use std::sync::Arc;
 
 pub use self::builder::Builder;
 pub use self::clear::clear_tree;
 pub use self::cursor::Cursor;
+pub use self::cut::Cut;
 pub(crate) use self::edit::Position;
 pub use self::loose::{LoosePage, tree_pages};
+pub use self::mend::Uneven;
 pub use self::signpost::Signposts;
 pub(crate) use self::warm::WINDOW;
 use crate::order::Part;
-use crate::record;
+use crate::{ValueRef, record};
 
 /// SQLite calls a deeper tree damaged.
 const MOST_LEVELS: usize = 20;
@@ -42,7 +45,9 @@ pub enum Kind {
 pub struct Tree {
     pub root: u32,
     /// Empty in a tree of rowids.
-    pub(crate) parts: Arc<[Part]>,
+    pub(crate) parts: &'static [Part],
+    /// The root of the whole tree, if this is a subtree of a [`Cut`].
+    within: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +58,10 @@ pub struct Entry<'a> {
 }
 
 impl Tree {
+    pub(crate) fn new(root: u32, parts: &[Part]) -> Self {
+        Self { root, parts: Part::keep(parts), within: None }
+    }
+
     #[inline]
     pub fn kind(&self) -> Kind {
         if self.parts.is_empty() { Kind::Rowid } else { Kind::Index }
@@ -67,7 +76,12 @@ impl Tree {
 
     /// Appends bytes that sort as the key of an index's record does.
     pub fn sort_key(&self, record: &[u8], out: &mut Vec<u8>) {
-        let values = self.parts.iter().zip(record::values(record));
-        values.for_each(|(part, value)| part.put_sort_key(value, out));
+        self.sort_key_of(record::values(record), out);
+    }
+
+    /// The same for a key's values.
+    #[inline]
+    pub fn sort_key_of<'a>(&self, key: impl Iterator<Item = ValueRef<'a>>, out: &mut Vec<u8>) {
+        self.parts.iter().zip(key).for_each(|(part, value)| part.put_sort_key(value, out));
     }
 }

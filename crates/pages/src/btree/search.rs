@@ -30,9 +30,7 @@ impl<'a> Key<'a> {
     #[inline]
     pub fn new(tree: &'a Tree, values: &'a [ValueRef<'a>]) -> Result<Self> {
         match (tree.kind(), values) {
-            (Kind::Index, _) => {
-                Ok(Self::Values(&tree.parts, values, Lead::of(&tree.parts, values)))
-            }
+            (Kind::Index, _) => Ok(Self::Values(tree.parts, values, Lead::of(tree.parts, values))),
             (Kind::Rowid, [ValueRef::Integer(rowid)]) => Ok(Self::Rowid(*rowid)),
             (Kind::Rowid, _) => Err(Error::Misuse("a rowid must be one integer")),
         }

@@ -223,7 +223,7 @@ fn summarise(tree: &Tree, page: &Page<&[u8]>) -> Option<Box<[u8]>> {
             put_rowid(cell.rowid, out);
         }
         let mut values = record::values(cell.local);
-        for part in tree.parts.iter() {
+        for part in tree.parts {
             part.put_sort_key(values.next()?, out);
         }
         out.extend_from_slice(&[0; MARK]);

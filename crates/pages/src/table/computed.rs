@@ -12,7 +12,9 @@ use foldhash::HashMap;
 use meshrow_schema::{lexer, quote};
 use parking_lot::Mutex;
 use rusqlite::functions::FunctionFlags;
+use rusqlite::limits::Limit;
 use rusqlite::{Connection, params_from_iter};
+use thread_local::ThreadLocal;
 
 use super::Unsupported;
 use crate::ValueRef;
@@ -38,15 +40,26 @@ pub(crate) struct Group {
     /// Slots that records hold. Any that is generated is in an earlier group.
     pub inputs: Vec<usize>,
     pub outputs: Vec<usize>,
+    number: usize,
     insert: String,
-    /// By a record of the inputs.
-    known: RefCell<HashMap<Vec<u8>, OwnedValues>>,
 }
 
+/// Each thread that uses it gets a connection of its own.
 pub(super) struct Computer {
+    /// Makes a table for each group.
+    schema: String,
+    /// The longest value that SQLite allows.
+    limit: i32,
+    groups: usize,
+    desks: ThreadLocal<RefCell<Desk>>,
+}
+
+struct Desk {
     conn: Connection,
     kept: Arc<Mutex<OwnedValues>>,
-    inputs: RefCell<Vec<u8>>,
+    inputs: Vec<u8>,
+    /// For each group, its results by a record of the inputs.
+    known: Vec<HashMap<Vec<u8>, OwnedValues>>,
 }
 
 /// The columns that an expression may read, also through those that are `computed`.
@@ -82,19 +95,11 @@ struct Draft {
 impl Computer {
     /// `wanted` has the slot and the expression of each generated column, and then those of indexes.
     pub fn new(
-        conn: Connection,
+        limit: i32,
         columns: &[Declared],
         is_strict: bool,
         wanted: &[(usize, String)],
     ) -> Result<(Self, Vec<Group>), Unsupported> {
-        let kept = Arc::new(Mutex::new(OwnedValues::default()));
-        let (shared, flags) =
-            (kept.clone(), FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS);
-        conn.create_scalar_function("_meshrow_keep", 1, flags, move |call| {
-            shared.lock().push(call.get_raw(0));
-            Ok(true)
-        })?;
-
         let mut drafts = Vec::<Draft>::new();
         for (slot, sql) in wanted {
             let is_column = columns.iter().any(|column| column.slot == *slot);
@@ -111,8 +116,7 @@ impl Computer {
             drafts[at].checks += &format!("CHECK (_meshrow_keep({sql}))");
         }
 
-        conn.set_prepared_statement_cache_capacity(drafts.len());
-        let mut groups = Vec::new();
+        let (mut groups, mut schema) = (Vec::new(), String::new());
         for (number, Draft { inputs, generated, outputs, checks }) in drafts.into_iter().enumerate()
         {
             let mut list = format!("_meshrow_first ANY {checks} CHECK (0)");
@@ -127,21 +131,43 @@ impl Computer {
                 );
             }
             let strict = if is_strict { "STRICT" } else { "" };
-            conn.execute_batch(&format!("CREATE TABLE t{number} ({list}) {strict}"))?;
+            schema += &format!("CREATE TABLE t{number} ({list}) {strict};");
             let insert =
                 format!("INSERT OR IGNORE INTO t{number} VALUES (0{})", ",?".repeat(inputs.len()));
-            conn.prepare(&insert)?;
             let inputs = inputs.iter().map(|at| columns[*at].slot).collect();
-            groups.push(Group { inputs, outputs, insert, known: RefCell::default() });
+            groups.push(Group { inputs, outputs, number, insert });
         }
-        conn.execute_batch("BEGIN")?;
-        Ok((Self { conn, kept, inputs: RefCell::default() }, groups))
+        let computer = Self { schema, limit, groups: groups.len(), desks: ThreadLocal::new() };
+        for group in &groups {
+            computer.desk()?.borrow().conn.prepare_cached(&group.insert)?;
+        }
+        Ok((computer, groups))
+    }
+
+    fn desk(&self) -> rusqlite::Result<&RefCell<Desk>> {
+        self.desks.get_or_try(|| {
+            let (conn, kept) =
+                (Connection::open_in_memory()?, Arc::<Mutex<OwnedValues>>::default());
+            conn.set_limit(Limit::SQLITE_LIMIT_LENGTH, self.limit)?;
+            let (shared, flags) =
+                (kept.clone(), FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS);
+            conn.create_scalar_function("_meshrow_keep", 1, flags, move |call| {
+                shared.lock().push(call.get_raw(0));
+                Ok(true)
+            })?;
+            conn.set_prepared_statement_cache_capacity(self.groups);
+            conn.execute_batch(&self.schema)?;
+            conn.execute_batch("BEGIN")?;
+            let known = vec![HashMap::default(); self.groups];
+            Ok(RefCell::new(Desk { conn, kept, inputs: Vec::new(), known }))
+        })
     }
 
     /// Gives `None` if an expression raises an error. `out` is empty if a `NOT NULL` fails.
     pub fn run(&self, group: &Group, row: &[ValueRef<'_>], out: &mut OwnedValues) -> Option<()> {
-        let (key, known) = (&mut *self.inputs.borrow_mut(), &mut *group.known.borrow_mut());
-        let inputs = group.inputs.iter().map(|slot| row[*slot]);
+        let Desk { conn, kept, inputs: key, known } = &mut *self.desk().ok()?.borrow_mut();
+        let (inputs, known) =
+            (group.inputs.iter().map(|slot| row[*slot]), &mut known[group.number]);
         key.clear();
         record::encode(inputs.clone(), key);
         let is_short = key.len() <= SHORT_BYTES;
@@ -149,9 +175,9 @@ impl Computer {
             out.copy_from(results);
             return Some(());
         }
-        self.kept.lock().clear();
-        self.conn.prepare_cached(&group.insert).ok()?.execute(params_from_iter(inputs)).ok()?;
-        std::mem::swap(out, &mut self.kept.lock());
+        kept.lock().clear();
+        conn.prepare_cached(&group.insert).ok()?.execute(params_from_iter(inputs)).ok()?;
+        std::mem::swap(out, &mut kept.lock());
         if is_short && known.len() < MOST_KNOWN && out.bytes() <= 4 * SHORT_BYTES {
             known.insert(key.clone(), out.clone());
         }

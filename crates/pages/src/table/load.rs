@@ -32,29 +32,16 @@ type Result<T> = std::result::Result<T, Unsupported>;
 impl Table {
     /// The plan of a table in the main database, whose pages must have no reserved bytes.
     pub fn load(conn: &Connection, name: &str) -> Result<Self> {
-        Self::load_with(conn, name, |_| Ok(()))
+        Self::load_as(conn, name, false)
     }
 
     /// The same for a table whose `INTEGER PRIMARY KEY` only numbers its rows, and must get no cell. It is
     /// keyed as if it had none.
     pub fn load_queue(conn: &Connection, name: &str) -> Result<Self> {
-        Self::load_as(conn, (name, true), |_| Ok(()))
+        Self::load_as(conn, name, true)
     }
 
-    /// `set_up` gives functions and limits to the connection on which the plan computes expressions.
-    pub fn load_with(
-        conn: &Connection,
-        name: &str,
-        set_up: impl FnOnce(&mut Connection) -> rusqlite::Result<()>,
-    ) -> Result<Self> {
-        Self::load_as(conn, (name, false), set_up)
-    }
-
-    fn load_as(
-        conn: &Connection,
-        (name, is_queue): (&str, bool),
-        set_up: impl FnOnce(&mut Connection) -> rusqlite::Result<()>,
-    ) -> Result<Self> {
+    fn load_as(conn: &Connection, name: &str, is_queue: bool) -> Result<Self> {
         let select = "SELECT rootpage, sql FROM main.sqlite_schema
                       WHERE type = 'table' AND name = ? COLLATE NOCASE AND rootpage > 1";
         let (root, sql): (u32, String) = all(conn, select, name)?.pop().ok_or("no such table")?;
@@ -69,10 +56,8 @@ impl Table {
 
         let Loader { mut table, declared, expressions, .. } = loader;
         if !expressions.is_empty() {
-            let mut own = Connection::open_in_memory()?;
-            own.set_limit(Limit::SQLITE_LIMIT_LENGTH, conn.limit(Limit::SQLITE_LIMIT_LENGTH)?)?;
-            set_up(&mut own)?;
-            let (computer, groups) = Computer::new(own, &declared, text.is_strict, &expressions)?;
+            let limit = conn.limit(Limit::SQLITE_LIMIT_LENGTH)?;
+            let (computer, groups) = Computer::new(limit, &declared, text.is_strict, &expressions)?;
             for index in &mut table.indexes {
                 let lacked = index.reads().filter(|slot| !table.stored.contains(slot));
                 let group = |slot| groups.iter().position(|group| group.outputs.contains(&slot));
@@ -116,7 +101,7 @@ struct Loader<'a> {
 impl<'a> Loader<'a> {
     fn new(conn: &'a Connection, root: u32) -> Result<Self> {
         let table = Table {
-            tree: Tree { root, parts: [].into() },
+            tree: Tree::new(root, &[]),
             columns: Vec::new(),
             generated: Vec::new(),
             stored: Vec::new(),
@@ -204,11 +189,10 @@ impl<'a> Loader<'a> {
                     return Err(Unsupported(format!("{} is unique, and no plain key", index.name)));
                 }
                 if !has_rowid {
-                    (table.tree.parts, table.stored) =
-                        (index.tree.parts[..keys].into(), index.slots);
+                    (table.tree.parts, table.stored) = (&index.tree.parts[..keys], index.slots);
                     continue;
                 }
-                table.key_index = Some(Tree { root, parts: index.tree.parts[..keys].into() });
+                table.key_index = Some(Tree::new(root, &index.tree.parts[..keys]));
             }
             table.indexes.push(index);
         }
@@ -242,13 +226,8 @@ impl<'a> Loader<'a> {
             });
         }
         let condition = condition.is_some().then(|| self.add_computed(guarded("1")));
-        let index = Index {
-            name,
-            tree: Tree { root, parts: parts.into() },
-            slots,
-            condition,
-            groups: Vec::new(),
-        };
+        let index =
+            Index { name, tree: Tree::new(root, &parts), slots, condition, groups: Vec::new() };
         Ok((index, values.iter().filter(|it| it.3).count()))
     }
 }

@@ -89,6 +89,16 @@ impl Table {
         self.index_named(name).map(|index| &index.tree)
     }
 
+    /// The trees of all its indexes.
+    pub fn index_trees(&self) -> impl ExactSizeIterator<Item = &Tree> {
+        self.indexes.iter().map(|index| &index.tree)
+    }
+
+    /// Its rows in one subtree of a [`Cut`](crate::Cut) of its own tree.
+    pub fn within<'a>(&'a self, tree: &'a Tree) -> Rows<'a> {
+        Rows { table: self, tree }
+    }
+
     /// Whether SQLite must work out anything for an entry of the index with this name.
     pub fn computes_for(&self, index: &str) -> bool {
         self.index_named(index).is_some_and(|index| !index.groups.is_empty())
@@ -151,7 +161,7 @@ impl Table {
     /// The tree in which keys are looked up.
     #[inline]
     pub(crate) fn key_tree(&self) -> &Tree {
-        self.key_index.as_ref().unwrap_or(&self.tree)
+        Rows::from(self).key_tree()
     }
 
     /// Whether the row has this key, however it spells it.
@@ -279,6 +289,27 @@ impl Table {
         let value = |&slot| if Some(slot) == alias { ValueRef::Null } else { row[slot] };
         record::encode(self.stored.iter().map(value), out);
         (out.len() - start <= self.most_bytes).then_some(())
+    }
+}
+
+/// A table's rows: all, or those of one subtree.
+#[derive(Clone, Copy)]
+pub struct Rows<'a> {
+    pub(crate) table: &'a Table,
+    pub(crate) tree: &'a Tree,
+}
+
+impl<'a> From<&'a Table> for Rows<'a> {
+    fn from(table: &'a Table) -> Self {
+        table.within(&table.tree)
+    }
+}
+
+impl<'a> Rows<'a> {
+    /// The tree in which keys are looked up.
+    #[inline]
+    pub(crate) fn key_tree(self) -> &'a Tree {
+        self.table.key_index.as_ref().unwrap_or(self.tree)
     }
 }
 

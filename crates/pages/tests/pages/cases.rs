@@ -69,7 +69,7 @@ fn an_update_writes_neither_the_overflow_pages_nor_the_indexes_that_it_leaves_al
     );
     for (writes, number) in [(0, 2), (1, 3), (2, 1 << 40)] {
         let cells = [(1, Integer(number)), (2, Integer(3))];
-        assert_eq!(editor.update(store, table, [Integer(1)], cells).unwrap(), Outcome::Done);
+        assert_eq!(editor.update(store, &*table, [Integer(1)], cells).unwrap(), Outcome::Done);
         assert_eq!(store.writes, writes);
     }
 }
@@ -92,9 +92,9 @@ fn times_and_uuids_go_straight_into_their_numeric_columns() {
         &mut case("CREATE TABLE t (k UUID PRIMARY KEY, at TIMESTAMP)");
     let (key, at) =
         (Text(b"12345678-1234-1234-1234-123456789012"), Text(b"2027-01-05 00:00:00.25"));
-    assert_eq!(editor.upsert(store, table, [key], [(1, at)]).unwrap(), Outcome::Done);
+    assert_eq!(editor.upsert(store, &*table, [key], [(1, at)]).unwrap(), Outcome::Done);
     assert_eq!(
-        editor.update(store, table, [key], [(1, Text(b"2027"))]).unwrap(),
+        editor.update(store, &*table, [key], [(1, Text(b"2027"))]).unwrap(),
         Outcome::Declined
     );
 }
@@ -178,7 +178,7 @@ fn a_file_grows_past_the_lock_byte_without_using_its_page() {
     pages.write(1).unwrap()[28..32].copy_from_slice(&(lock_page - 3).to_be_bytes());
     let blob = Vec::from_iter((0..6 * LARGE_PAGE).map(|at| (at % 251) as u8));
     assert_eq!(
-        editor.upsert(&mut pages, table, [Integer(1)], [(0, Blob(&blob))]).unwrap(),
+        editor.upsert(&mut pages, &*table, [Integer(1)], [(0, Blob(&blob))]).unwrap(),
         Outcome::Done
     );
     assert_eq!(

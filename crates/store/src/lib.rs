@@ -71,6 +71,7 @@ pub use read::readers::{Moment, Readers};
 pub use rows::cells::{bound, owned};
 pub use rows::direct::{rows_through_sql, set_direct_apply};
 pub use rows::key::{key_bytes, key_bytes_under};
+pub use rows::lanes::{rows_in_lanes, usual_lanes};
 pub use sql::before::{OldRow, OldRows};
 pub use sql::caller::refused;
 pub use sql::caller::{Caller, Grants, Role, Tables};

@@ -50,6 +50,9 @@ struct Args {
     /// Seconds by which the prune point trails.
     #[arg(long, default_value_t = 60)]
     prune_lag: u64,
+    /// Threads that merge each batch.
+    #[arg(long, default_value_t = meshrow_store::usual_lanes())]
+    lanes: usize,
     /// Wait for each batch to be due.
     #[arg(long)]
     paced: bool,
@@ -116,6 +119,7 @@ fn load(db: &mut Database, data: &Data) -> Result<()> {
 }
 
 fn run(db: &mut Database, data: &Data, args: &Args) -> Result<()> {
+    db.set_lanes(args.lanes);
     if !args.unpacked {
         db.allow_packed_versions();
     }

@@ -6,6 +6,7 @@ use meshrow_core::writer::SORTED_BYTES;
 
 use super::{Database, Step};
 use crate::file::cache::{IS_WIDE, ROWS_TO_WIDEN};
+use crate::rows::lanes::Lanes;
 use crate::{Error, Result, file};
 
 /// About one and a half pages for each row.
@@ -18,6 +19,11 @@ impl Database {
     /// Sets whether merged rows are written into the pages directly. Call it between batches.
     pub fn set_direct(&mut self, is_on: bool) {
         self.direct.set_on(is_on);
+    }
+
+    /// Sets how many threads merge large lots of rows, this one among them. With none, it merges each lot whole.
+    pub fn set_lanes(&mut self, count: usize) {
+        self.replica.lanes = Lanes::new(count);
     }
 
     /// Merges a peer's transaction, and gives the number of its row changes.

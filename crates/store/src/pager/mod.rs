@@ -9,7 +9,6 @@ mod base;
 mod desk;
 mod joint;
 mod journal;
-#[cfg_attr(not(test), expect(dead_code))]
 mod lane;
 mod slots;
 mod sql;
@@ -24,6 +23,7 @@ use meshrow_pages::header::{SCHEMA_COOKIE, VERSIONS};
 pub(crate) use self::base::{Base, Changed, Sheet, written_twice};
 use self::desk::{Desk, MOST_PLACES};
 pub(crate) use self::joint::Joint;
+pub(crate) use self::lane::Lane;
 pub(crate) use self::sql::connect;
 use crate::Error;
 use crate::durable::{Unshown, to_io};

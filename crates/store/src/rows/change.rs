@@ -3,12 +3,16 @@
 use std::ops::Deref;
 
 use bumpalo::Bump;
+use bytes::Bytes;
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{CellRef, Effect, EffectRef, ValueRef};
 
 use super::key;
 use super::layout::Layout;
 use super::verdicts::RowWrite;
+
+/// A transaction's stamp and its encoded effects.
+pub(crate) type Stamped<'a> = (HlcTimestamp, &'a Bytes);
 
 /// An effect that [`Layouts::admit`](super::layout::Layouts::admit) has let in.
 pub(crate) struct Change<'a> {
@@ -25,6 +29,8 @@ pub(crate) struct Change<'a> {
 pub(crate) struct Listed<'a> {
     prefix: [u64; 2],
     change: &'a Change<'a>,
+    /// For a lane, the numbers of its table and of its subtree there.
+    pub place: [u32; 2],
 }
 
 impl<'a> Deref for Listed<'a> {
@@ -45,7 +51,7 @@ impl<'a> Change<'a> {
 impl<'a> Listed<'a> {
     fn of(change: &'a Change<'a>) -> Self {
         let prefix = key::prefix(change.encoded_key);
-        Self { prefix: [(prefix >> 64) as u64, prefix as u64], change }
+        Self { prefix: [(prefix >> 64) as u64, prefix as u64], change, place: [0; 2] }
     }
 
     /// Lends an effect as a change, with no copy of its values.
@@ -71,9 +77,9 @@ impl<'a> Listed<'a> {
 ///
 /// Transactions commute, so any order gives the same tables. In this one, neighbours share their way down
 /// the tree, and a row is written once however often it changes.
-pub(crate) fn sort<'a, T>(list: &mut [T], listed: impl Fn(&T) -> &Listed<'a>) {
+pub(crate) fn sort<'a>(list: &mut [Listed<'a>]) {
     list.sort_by(|a, b| {
-        let ((a, b), rest) = ((listed(a), listed(b)), |it: &Listed<'a>| (it.encoded_key, it.stamp));
+        let rest = |it: &Listed<'a>| (it.encoded_key, it.stamp);
         a.prefix.cmp(&b.prefix).then_with(|| rest(a).cmp(&rest(b)))
     });
 }

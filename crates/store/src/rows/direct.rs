@@ -58,7 +58,7 @@ impl Plan {
         Self { is_queue: true, ..Self::default() }
     }
 
-    fn at(&self, schema_changes: u64) -> Option<&Table> {
+    pub fn at(&self, schema_changes: u64) -> Option<&Table> {
         self.table.as_ref().filter(|_| self.made_at == Some(schema_changes))
     }
 }
@@ -230,7 +230,27 @@ impl Direct {
         state.edit(plan, work)
     }
 
-    /// The same for one of the node's own tables.
+    /// Makes the plan of the table with this name again, if the schema has changed.
+    pub fn renew(&self, (conn, name): (&Connection, &str), plan: &mut Plan) -> Result<()> {
+        self.0.lock().renew(plan, conn, name)
+    }
+
+    /// Lends the pages for edits of any size, with the plan of the table of runs. Gives `None` if SQL must do the work.
+    pub fn with_pages<T>(
+        &self,
+        work: impl FnOnce(&mut Pager, &Table) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let state = &mut *self.0.lock();
+        assert!(!state.editor.has_pending(), "no change of an index waits between transactions");
+        state.end_sql()?;
+        let Some(pager) = &mut state.pager.as_ref().map(|it| it.lock()) else { return Ok(None) };
+        let runs = state.own[Own::Runs as usize].at(pager.schema_changes());
+        let Some(runs) = runs.filter(|_| pager.take_from_sql()) else { return Ok(None) };
+        state.editor.set_alone(state.is_bulk);
+        work(pager, runs).inspect_err(|_| pager.tear()).map(Some)
+    }
+
+    /// Like [`edit`](Self::edit), for one of the node's own tables.
     pub fn edit_own(
         &self,
         own: Own,

@@ -5,7 +5,7 @@ use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{ColumnId, EffectRef, Life, Op, RowVersions, Value, Write};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::change::{Change, Listed};
+use super::change::Listed;
 use super::layout::Layout;
 use super::verdicts::{RowWrite, Verdicts};
 
@@ -17,7 +17,7 @@ pub(crate) trait Site {
     type Error;
 
     /// A hint that these keys come next.
-    fn warm<'a>(&mut self, keys: impl Iterator<Item = &'a Change<'a>> + Clone);
+    fn warm<'a, 'c: 'a>(&mut self, keys: impl Iterator<Item = &'a Listed<'c>> + Clone);
     /// Gives `out` enough of a key's versions to merge an `op` at `stamp`, or says `false` if it has none.
     fn versions(
         &mut self,
@@ -26,11 +26,11 @@ pub(crate) trait Site {
         op: Op,
         out: &mut RowVersions,
     ) -> Result<bool, Self::Error>;
-    fn has_row(&mut self, of: &Change) -> Result<bool, Self::Error>;
+    fn has_row(&mut self, of: &Listed) -> Result<bool, Self::Error>;
     /// One cell of a row, unless the row is gone.
-    fn cell(&mut self, of: &Change, column: ColumnId) -> Result<Option<Value>, Self::Error>;
+    fn cell(&mut self, of: &Listed, column: ColumnId) -> Result<Option<Value>, Self::Error>;
     /// Says whether it found or made the row.
-    fn write(&mut self, layout: &Layout, write: RowWrite) -> Result<bool, Self::Error>;
+    fn write(&mut self, of: &Listed, write: RowWrite) -> Result<bool, Self::Error>;
     /// Ends a key.
     fn keep(&mut self, key: &[u8], versions: &RowVersions) -> Result<(), Self::Error>;
 }
@@ -49,6 +49,12 @@ pub(crate) struct Judge {
 }
 
 impl Judge {
+    /// Adds what another has counted, which starts again.
+    pub fn take_counts(&mut self, other: &mut Self) {
+        self.lost_inserts.extend(other.lost_inserts.drain());
+        self.missing_rows += std::mem::take(&mut other.missing_rows);
+    }
+
     /// Goes on with a key of which nothing is remembered.
     pub fn forget(&mut self, live: bool) {
         self.versions.life = Life { live, ..Life::default() };
@@ -87,7 +93,7 @@ impl Judge {
         &mut self,
         site: &mut S,
         changes: &[Listed<'a>],
-        mut after: impl FnMut(&mut S, &[Listed<'a>], Result<(), S::Error>) -> Result<(), E>,
+        mut after: impl FnMut(&[Listed<'a>], Result<(), S::Error>) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut keys = changes.chunk_by(Listed::has_key_of);
         loop {
@@ -95,10 +101,9 @@ impl Judge {
             if group.is_empty() {
                 return Ok(());
             }
-            site.warm(group.iter().map(|of_key| &*of_key[0]));
+            site.warm(group.iter().map(|of_key| &of_key[0]));
             for of_key in group {
-                let outcome = self.settle(site, of_key);
-                after(site, of_key, outcome)?;
+                after(of_key, self.settle(site, of_key))?;
             }
         }
     }
@@ -141,7 +146,7 @@ impl Judge {
                 self.hear((layout, first.encoded_key), change.stamp, change.effect, stored)?;
             match (&write, change.effect.op) {
                 (Write::Whole, op) if changes.len() == 1 => {
-                    return Ok(site.write(layout, change.as_write())? || op != Op::Update);
+                    return Ok(site.write(first, change.as_write())? || op != Op::Update);
                 }
                 // It may spell the key otherwise.
                 (Write::Whole | Write::Under(_), Op::Insert) => key = change.key,
@@ -153,6 +158,6 @@ impl Judge {
             return Ok(true);
         }
         self.verdicts.close_row(layout, key.iter().copied());
-        self.verdicts.lend(0, |write| Ok(site.write(layout, write)? || write.op != Op::Update))
+        self.verdicts.lend(0, |write| Ok(site.write(first, write)? || write.op != Op::Update))
     }
 }

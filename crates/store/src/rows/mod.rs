@@ -9,6 +9,7 @@ pub(crate) mod change;
 pub(crate) mod direct;
 pub(crate) mod judge;
 pub(crate) mod key;
+pub(crate) mod lanes;
 pub(crate) mod layout;
 pub(crate) mod prepared;
 pub(crate) mod replica;

@@ -73,8 +73,8 @@ impl Table {
         let layout = &*self.layout;
         let write = RowWrite { cells: &layout.completed(write.op, write.cells)?, ..write };
         if let Some(direct) = &self.direct {
-            let edit = |editor: &mut _, pages: &mut _, table: &_| {
-                write.edit((editor, pages), (table, layout))
+            let edit = |editor: &mut _, pages: &mut _, table: &meshrow_pages::Table| {
+                write.edit((editor, pages), (table.into(), layout))
             };
             if !self.is_checked
                 && let Some(found) = direct.edit((conn, &layout.name), &mut self.plan, edit)?

@@ -5,7 +5,7 @@ use std::ops::Range;
 use meshrow_core::rows::{
     Cell, CellRef, ColumnId, Op, RowVersions, TableId, Value, ValueRef, Write,
 };
-use meshrow_pages::{Editor, Outcome, PagesMut};
+use meshrow_pages::{Editor, Outcome, PagesMut, Rows};
 use smallvec::SmallVec;
 
 use super::cells::lent;
@@ -218,7 +218,7 @@ impl RowWrite<'_> {
     pub fn edit(
         self,
         (editor, pages): (&mut Editor, &mut impl PagesMut),
-        (table, layout): (&meshrow_pages::Table, &Layout),
+        (table, layout): (Rows, &Layout),
     ) -> meshrow_pages::Result<Outcome> {
         let key = self.key.iter().copied().map(lent);
         let cells = self.cells.iter().filter_map(|it| Some((layout.position(it.0)?, lent(it.1))));

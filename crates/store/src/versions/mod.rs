@@ -28,7 +28,8 @@ use meshrow_core::threshold::{Path, Threshold};
 use rusqlite::Connection;
 
 use self::bulk::Bulk;
-use self::open::Open;
+pub(crate) use self::known::{Known, RunReader};
+pub(crate) use self::open::{Entries, Open};
 use self::recent::Recent;
 pub(crate) use self::sample::sample;
 pub(crate) use self::scan::Scan;
@@ -139,14 +140,22 @@ impl Versions {
 
     /// The same for borrowed versions.
     pub fn set(&mut self, key: &[u8], versions: &RowVersions) -> Result<()> {
-        assert!(versions.is_well_formed(), "a merge went wrong: {:?}", versions.life);
+        check(versions);
         if !self.put_in_run(key, versions)? {
             self.open.put(key, versions);
         }
-        if self.open.bytes() >= OPEN_BYTES.get() {
-            self.flush()?;
-        }
-        Ok(())
+        self.bound()
+    }
+
+    /// For entries that lanes have made. Call [`bound`](Self::bound) afterwards.
+    pub fn of_batch(&mut self) -> &mut Open {
+        assert!(self.bulk.is_none(), "work in bulk has no lanes");
+        &mut self.open
+    }
+
+    /// Keeps the open batch's entries within their memory.
+    pub fn bound(&mut self) -> Result<()> {
+        if self.open.bytes() >= OPEN_BYTES.get() { self.flush() } else { Ok(()) }
     }
 
     /// Lays a key's whole encoded versions over what it has. Keys must come in order, with no
@@ -276,6 +285,10 @@ fn lay_over(has_newer: bool, newer: &mut RowVersions, older: Option<RowVersions>
         Some(older) => *newer = older,
     }
     true
+}
+
+fn check(versions: &RowVersions) {
+    assert!(versions.is_well_formed(), "a merge went wrong: {:?}", versions.life);
 }
 
 fn decode(bytes: &[u8]) -> Result<RowVersions> {

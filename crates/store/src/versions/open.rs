@@ -14,13 +14,38 @@ const KEPT_ENTRIES: usize = 800;
 const KEPT_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
-pub(super) struct Open {
+pub(crate) struct Open {
     bytes: Vec<u8>,
     newest: Micros,
     /// Where each key's last entry starts.
     offsets: HashTable<u32>,
     hasher: RandomState,
     encoded: Vec<u8>,
+}
+
+/// New versions of some keys, on their way there.
+#[derive(Default)]
+pub(crate) struct Entries {
+    bytes: Vec<u8>,
+    newest: Micros,
+    encoded: Vec<u8>,
+}
+
+impl Entries {
+    pub fn push(&mut self, key: &[u8], versions: &RowVersions) {
+        super::check(versions);
+        self.newest = versions.newest().max(self.newest);
+        self.encoded.clear();
+        versions.encode(&mut self.encoded);
+        put_entry(&mut self.bytes, key, &self.encoded);
+    }
+}
+
+fn put_entry(out: &mut Vec<u8>, key: &[u8], versions: &[u8]) {
+    for part in [key, versions] {
+        put_varint(out, part.len() as u64);
+        out.extend_from_slice(part);
+    }
 }
 
 fn key_at(bytes: &[u8], offset: u32) -> &[u8] {
@@ -39,10 +64,25 @@ impl Open {
     }
 
     pub fn put(&mut self, key: &[u8], versions: &RowVersions) {
-        let Self { bytes, offsets, hasher, encoded, newest } = self;
-        *newest = versions.newest().max(*newest);
+        let mut encoded = std::mem::take(&mut self.encoded);
+        self.newest = versions.newest().max(self.newest);
         encoded.clear();
-        versions.encode(encoded);
+        versions.encode(&mut encoded);
+        self.put_encoded(key, &encoded);
+        self.encoded = encoded;
+    }
+
+    pub fn put_all(&mut self, entries: &Entries) {
+        self.newest = entries.newest.max(self.newest);
+        let mut offset = 0;
+        while let Some((key, versions, next)) = entry(&entries.bytes, offset) {
+            self.put_encoded(key, versions);
+            offset = next;
+        }
+    }
+
+    fn put_encoded(&mut self, key: &[u8], encoded: &[u8]) {
+        let Self { bytes, offsets, hasher, .. } = self;
         let slot = offsets.entry(
             hasher.hash_one(key),
             |offset| key_at(bytes, *offset) == key,
@@ -55,15 +95,12 @@ impl Open {
             }
             _ => {
                 *offset = bytes.len() as u32;
-                for part in [key, encoded] {
-                    put_varint(bytes, part.len() as u64);
-                    bytes.extend_from_slice(part);
-                }
+                put_entry(bytes, key, encoded);
             }
         }
     }
 
-    pub fn take(&mut self) -> Option<Chunk> {
+    pub(super) fn take(&mut self) -> Option<Chunk> {
         let chunk = (!self.bytes.is_empty()).then(|| Chunk::new(self.newest, &self.bytes));
         self.clear();
         chunk

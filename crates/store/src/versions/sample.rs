@@ -16,7 +16,7 @@ const ENTRIES: usize = 8;
 /// Gives keys and their encoded versions, each with the number of entries that it stands for. A key
 /// may have several entries, each with only a part of its versions.
 pub(crate) fn sample(conn: &Connection, mut visit: impl FnMut(&[u8], &[u8], u64)) -> Result<()> {
-    let mut words = Words::read(conn)?;
+    let words = Words::read(conn)?;
     let runs = Vec::from_iter(read_runs(conn)?.iter().map(|run| run.named()));
     for (table, run) in [("_meshrow_runs", "run"), ("_meshrow_recent", "NULL")] {
         let mut list = conn.prepare(&format!("SELECT rowid FROM {table}"))?;
@@ -30,7 +30,7 @@ pub(crate) fn sample(conn: &Connection, mut visit: impl FnMut(&[u8], &[u8], u64)
             let (named, mut bytes) = (runs.iter().find(|it| Some(it.0) == run), Vec::new());
             copy_dated(&stored, named.map_or(UNDATED, |it| it.1), &mut bytes)?;
             let entries = match run {
-                Some(_) => Cursor::entries(bytes, &mut words)?,
+                Some(_) => Cursor::entries(bytes, &words)?,
                 None => entries_of_chunk(&bytes),
             };
             for group in entries.chunks(entries.len().div_ceil(ENTRIES).max(1)) {

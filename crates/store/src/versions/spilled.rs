@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::blocks::{Blocks, Builder, Cursor, Named, RunId, Source, after, is_expired};
 use super::filter::Filter;
+use super::packing::Words;
 use super::scan::Joined;
 use super::{UNDATED, damaged, decode, join};
 use crate::rows::direct::Direct;
@@ -215,6 +216,14 @@ impl Spilled {
     /// A tombstone counts in each run that has it, until they are joined or gone.
     pub fn tombstones(&self) -> u64 {
         self.runs.iter().filter(|run| run.joining.is_none()).map(|run| run.tombstones).sum()
+    }
+
+    pub fn runs(&self) -> Runs<'_> {
+        Runs { list: &self.runs, edition: self.edition }
+    }
+
+    pub fn words(&self) -> &Words {
+        &self.blocks.words
     }
 
     /// See [`Runs::get`].

@@ -15,6 +15,7 @@ use rusqlite::Connection;
 pub(crate) use self::local::Recorded;
 use crate::rows::direct::Direct;
 use crate::rows::judge::Judge;
+use crate::rows::lanes::Lanes;
 use crate::rows::layout::{Layout, Layouts};
 use crate::rows::table::Table;
 use crate::rows::verdicts::RowWrite;
@@ -28,6 +29,7 @@ pub(crate) struct Replica {
     direct: Direct,
     /// Its lost inserts are those of the open batch.
     pub judge: Judge,
+    pub lanes: Lanes,
     /// Whether this node's inserts and deletes say what it knew.
     pub has_causal_deletes: bool,
     /// When a transaction that had locked rows of each table last committed.
@@ -40,7 +42,7 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn new(versions: Versions, direct: &Direct) -> Self {
-        let (layouts, tables, judge, locked, key, reader, arena) = Default::default();
+        let (layouts, tables, judge, lanes, locked, key, reader, arena) = Default::default();
         let (direct, has_causal_deletes) = (direct.clone(), true);
         Self {
             layouts,
@@ -48,6 +50,7 @@ impl Replica {
             versions,
             direct,
             judge,
+            lanes,
             has_causal_deletes,
             locked,
             key,

@@ -1,17 +1,17 @@
 //! Merges transactions that have their stamps: peers', and those that recovery reads from the log.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use bumpalo::Bump;
-use bytes::Bytes;
-use meshrow_core::ids::HlcTimestamp;
-use meshrow_core::rows::Effect;
+use meshrow_core::rows::{Effect, TableId};
 use meshrow_core::threshold::{self, Threshold};
 use meshrow_core::writer::{LARGE_BYTES, SORTED_BYTES};
 use rusqlite::Connection;
 
 use super::Replica;
-use crate::rows::change::{self, Copier, Listed};
+use crate::rows::change::{self, Copier, Listed, Stamped};
+use crate::rows::lanes::{Busy, Lanes};
 use crate::{Result, budget};
 
 /// Effects of these sizes are merged in the order of their keys, and one transaction's in bulk.
@@ -28,8 +28,6 @@ const FLUSH_KEYS: usize = 8192;
 const CHANGE_BYTES: usize = 64 << 10;
 /// A large transaction counts as unsorted once more than one effect in this many has an earlier key than the last.
 const LEAST_STRETCH: u64 = 1024;
-
-pub(crate) type Stamped<'a> = (HlcTimestamp, &'a Bytes);
 
 /// Which effects wait in a lot, to be sorted.
 enum Gathering {
@@ -66,12 +64,50 @@ impl Replica {
         scratch: Option<&Path>,
     ) -> Result<Vec<u64>> {
         match txns.iter().map(|(_, rows)| rows.len()).sum::<usize>() {
-            bytes if bytes < SORTED.get() => self.merge(conn, txns, Gathering::None),
             bytes if bytes >= IN_BULK.get() && txns.len() == 1 => self.in_bulk(scratch, |it| {
                 it.merge(conn, txns, Gathering::OnceUnsorted { descents: 0, last: Vec::new() })
             }),
+            bytes if self.lanes.take(bytes) => {
+                let mut lanes = std::mem::take(&mut self.lanes);
+                let merged =
+                    self.merge_in_lanes(conn, txns, &mut lanes).inspect_err(|_| lanes.reset());
+                lanes.tidy();
+                self.lanes = lanes;
+                merged
+            }
+            bytes if bytes < SORTED.get() => self.merge(conn, txns, Gathering::None),
             _ => self.merge(conn, txns, Gathering::All),
         }
+    }
+
+    fn merge_in_lanes(
+        &mut self,
+        conn: &Connection,
+        txns: &[Stamped],
+        Lanes { crew, arenas }: &mut Lanes,
+    ) -> Result<Vec<u64>> {
+        let layouts = self.layouts.clone();
+        let (lot, mut changes) =
+            (crew.decode(arenas, &layouts, txns)?, BTreeMap::<TableId, usize>::new());
+        for (id, count) in lot.iter().flat_map(|it| &it.tables) {
+            *changes.entry(*id).or_default() += count;
+        }
+        for id in changes.keys() {
+            let table = self.tables.get_mut(id).expect("its effects were admitted");
+            self.direct.renew((conn, &table.layout.name), &mut table.plan)?;
+        }
+        let Self { direct, tables, versions, judge, .. } = self;
+        let left = direct.with_pages(|pager, runs| {
+            let busy = |(&id, &changes)| {
+                Some(Busy { id, plan: tables[&id].plan.at(pager.schema_changes())?, changes })
+            };
+            let tables = Vec::from_iter(changes.iter().filter_map(busy));
+            crew.edit((pager, runs), (versions, judge), (&lot, &tables))
+        })?;
+        self.versions.bound()?;
+        let all = || lot.iter().flat_map(|it| &it.changes).copied().collect();
+        self.settle_lot(conn, &mut left.unwrap_or_else(all))?;
+        Ok(lot.iter().flat_map(|it| &it.counts).copied().collect())
     }
 
     /// Does `work`, which merges one transaction.
@@ -136,11 +172,11 @@ impl Replica {
         if lot.is_empty() {
             return Ok(());
         }
-        change::sort(lot, |it| it);
+        change::sort(lot);
         let (direct, mut keys) = (self.direct.clone(), 0);
         let (judge, site) = &mut self.site(conn);
         direct.with_indexes_last(|| {
-            judge.settle_all(site, lot, |_, _, outcome| {
+            judge.settle_all(site, lot, |_, outcome| {
                 keys += 1;
                 outcome.and_then(|()| {
                     if keys % FLUSH_KEYS == 0 { Ok(conn.cache_flush()?) } else { Ok(()) }

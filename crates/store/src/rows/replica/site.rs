@@ -7,7 +7,7 @@ use rusqlite::Connection;
 
 use super::Replica;
 use crate::rows::cells::lent;
-use crate::rows::change::Change;
+use crate::rows::change::Listed;
 use crate::rows::direct::Direct;
 use crate::rows::judge::{Judge, Site};
 use crate::rows::layout::Layout;
@@ -37,14 +37,14 @@ impl WholeFile<'_> {
     }
 }
 
-fn key_of(change: &Change) -> Vec<Value> {
+fn key_of(change: &Listed) -> Vec<Value> {
     change.key.iter().map(|it| it.to_value()).collect()
 }
 
 impl Site for WholeFile<'_> {
     type Error = Error;
 
-    fn warm<'a>(&mut self, keys: impl Iterator<Item = &'a Change<'a>> + Clone) {
+    fn warm<'a, 'c: 'a>(&mut self, keys: impl Iterator<Item = &'a Listed<'c>> + Clone) {
         self.versions.known().warm(keys.clone().map(|it| it.encoded_key));
         self.direct.warm(keys.filter_map(|it| {
             Some((&self.tables.get(&it.layout.id)?.plan, it.key.iter().copied().map(lent)))
@@ -61,7 +61,7 @@ impl Site for WholeFile<'_> {
         self.versions.read(key, stamp, op, out)
     }
 
-    fn has_row(&mut self, of: &Change) -> Result<bool> {
+    fn has_row(&mut self, of: &Listed) -> Result<bool> {
         let conn = self.conn;
         let (table, mut is_found) = (self.table(of.layout), false);
         let key = Vec::from_iter(of.key.iter().copied().map(lent));
@@ -74,14 +74,14 @@ impl Site for WholeFile<'_> {
         }
     }
 
-    fn cell(&mut self, of: &Change, column: ColumnId) -> Result<Option<Value>> {
+    fn cell(&mut self, of: &Listed, column: ColumnId) -> Result<Option<Value>> {
         let conn = self.conn;
         self.table(of.layout).cell(conn, &key_of(of), column)
     }
 
-    fn write(&mut self, layout: &Layout, write: RowWrite) -> Result<bool> {
+    fn write(&mut self, of: &Listed, write: RowWrite) -> Result<bool> {
         let conn = self.conn;
-        self.table(layout).apply(conn, write)
+        self.table(of.layout).apply(conn, write)
     }
 
     fn keep(&mut self, key: &[u8], versions: &RowVersions) -> Result<()> {

@@ -28,6 +28,8 @@ pub enum Check {
     Serial(String),
     /// `store PATH`: one of the store's tests.
     Store(String),
+    /// `lanes PATH`: the test of merging with any number of lanes.
+    Lanes(String),
     /// `undo PATH`: one of the histories of undos.
     Undo(String),
     /// `seed NUMBER`: one of the simulator's random runs.
@@ -44,9 +46,10 @@ impl TryFrom<String> for Check {
             Some(("pages", test)) => Ok(Self::Pages(test.into())),
             Some(("serial", test)) => Ok(Self::Serial(test.into())),
             Some(("store", test)) => Ok(Self::Store(test.into())),
+            Some(("lanes", test)) => Ok(Self::Lanes(test.into())),
             Some(("undo", test)) => Ok(Self::Undo(test.into())),
             Some(("seed", seed)) => Ok(Self::Seed(seed.into())),
-            _ => Err("expected `core|sim|pages|serial|store|undo PATH` or `seed NUMBER`"),
+            _ => Err("expected `core|sim|pages|serial|store|lanes|undo PATH` or `seed NUMBER`"),
         }
     }
 }
@@ -59,6 +62,7 @@ impl fmt::Display for Check {
             Self::Pages(test) => write!(f, "pages {test}"),
             Self::Serial(test) => write!(f, "serial {test}"),
             Self::Store(test) => write!(f, "store {test}"),
+            Self::Lanes(test) => write!(f, "lanes {test}"),
             Self::Undo(test) => write!(f, "undo {test}"),
             Self::Seed(seed) => write!(f, "seed {seed}"),
         }
@@ -73,6 +77,7 @@ pub struct Programs {
     pages: PathBuf,
     serial: PathBuf,
     store: PathBuf,
+    lanes: PathBuf,
     undo: PathBuf,
 }
 
@@ -83,12 +88,12 @@ impl Catcher for Programs {
     fn build(copy: Source) -> Result<Self> {
         let command = "test --no-run -p meshrow-core -p meshrow-sim -p meshrow-pages \
                        -p meshrow-disk -p meshrow-store --lib --test sim --test pages \
-                       --test serial --test store -p meshrow-history --test undo";
-        let [core, sim, sweep, pages, serial, store, undo] = copy.build(
+                       --test serial --test store --test lanes -p meshrow-history --test undo";
+        let [core, sim, sweep, pages, serial, store, lanes, undo] = copy.build(
             command,
-            ["meshrow_core", "sim", "meshrow-sim", "pages", "serial", "store", "undo"],
+            ["meshrow_core", "sim", "meshrow-sim", "pages", "serial", "store", "lanes", "undo"],
         )?;
-        Ok(Self { core, sim, sweep, pages, serial, store, undo })
+        Ok(Self { core, sim, sweep, pages, serial, store, lanes, undo })
     }
 
     /// Tries the check that the mutant names, and every other one only if that misses the bug.
@@ -123,6 +128,7 @@ impl Programs {
         let store = tests(&self.store).into_iter().map(Check::Store);
         core.chain(pages)
             .chain(store)
+            .chain(tests(&self.lanes).into_iter().map(Check::Lanes))
             .chain(tests(&self.undo).into_iter().map(Check::Undo))
             .chain(sim.map(Check::Sim))
             .chain(serial)
@@ -137,6 +143,7 @@ impl Programs {
             Check::Pages(test) => (&self.pages, "--exact", test),
             Check::Serial(test) => (&self.serial, "--exact", test),
             Check::Store(test) => (&self.store, "--exact", test),
+            Check::Lanes(test) => (&self.lanes, "--exact", test),
             Check::Undo(test) => (&self.undo, "--exact", test),
             Check::Seed(seed) => (&self.sweep, "--replay", seed),
         };

@@ -103,6 +103,12 @@ pub struct Status {
     pub followers: u64,
     /// Present if this node is a follower.
     pub following: Option<Following>,
+    /// The leases that this node holds.
+    #[serde(default)]
+    pub leases: u64,
+    /// How long ago the earliest deadline passed, of the rows that should expire.
+    #[serde(default)]
+    pub expiry_overdue_seconds: u64,
     /// The snapshot that this node is getting.
     pub snapshot: Option<Snapshot>,
     /// What needs an operator, though the node may go on answering.

@@ -4,12 +4,14 @@
 
 mod admin;
 mod history;
+mod lease;
 mod query;
 pub mod words;
 mod write;
 
 pub use admin::*;
 pub use history::*;
+pub use lease::{LeaseReply, LeaseRequest};
 pub use meshrow_model::*;
 pub use query::{ChangeKind, QueryEvent, StreamPosition};
 pub use write::{MigrationReply, SchemaReply, WriteReply};
@@ -39,7 +41,7 @@ pub fn http_status(code: Code) -> u16 {
         Code::NotFound => 404,
         Code::Timeout => 408,
         Code::Constraint | Code::Conflict => 409,
-        Code::StartOver | Code::TokenExpired => 410,
+        Code::StartOver | Code::TokenExpired | Code::LeaseGone => 410,
         Code::TooLarge => 413,
         Code::Overloaded => 429,
         Code::UnknownOutcome | Code::Internal => 500,

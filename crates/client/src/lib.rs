@@ -25,6 +25,7 @@ mod client;
 mod error;
 mod follow;
 mod history;
+mod lease;
 mod lines;
 mod progress;
 mod rows;
@@ -37,6 +38,7 @@ pub use client::{Client, MigrationOptions, QueryOptions, WaitOptions, WriteOptio
 pub use error::Error;
 pub use follow::UpstreamReply;
 pub use history::{HistoryFilter, UndoOptions};
+pub use lease::Lease;
 pub use meshrow_api as api;
 pub use meshrow_api::{ApiError, Code, Params, Statement, Value, WriteReply};
 pub use progress::Progress;

@@ -13,6 +13,7 @@
 //! | [`transfer`] | Sending snapshots |
 //! | [`consensus`] | Paxos, for changes to the schema and the members |
 //! | [`term`], [`bundle`] | The protocol of linearizable tables |
+//! | [`lease`] | Leases, and rows that expire |
 //! | [`writer`] | Scheduling and batching the writer's jobs |
 //! | [`replica`] | Crash recovery, and installing a snapshot |
 //! | [`follow`] | Read-only copies that are not members |
@@ -46,6 +47,7 @@ pub mod fleet_state;
 pub mod follow;
 pub mod ids;
 pub mod lane;
+pub mod lease;
 pub mod mapped;
 pub mod overlay;
 pub mod preview;

@@ -4,6 +4,7 @@ mod backup;
 mod bench;
 mod cell;
 mod changes;
+mod child;
 mod choose;
 mod compact;
 mod completions;
@@ -14,6 +15,7 @@ mod fleet;
 mod follow;
 mod history;
 mod import;
+mod lease;
 mod member;
 mod node;
 mod output;
@@ -59,6 +61,8 @@ enum Command {
     Key,
     /// Wait until the fleet's members can read a write
     Wait(wait::Args),
+    /// Keep rows in the fleet only while a command runs
+    Lease(lease::Args),
     /// List recent transactions: who changed what, and when
     History(history::Args),
     /// Take a transaction back, and keep what others have written since
@@ -105,6 +109,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Exec(args) => exec::run(args),
         Command::Key => Ok(terminal::say(meshrow_client::new_key())?),
         Command::Wait(args) => wait::run(args),
+        Command::Lease(args) => lease::run(args),
         Command::History(args) => history::run(args),
         Command::Undo(args) => undo::run(args),
         Command::Changes(args) => terminal::while_read(changes::run(args)),
@@ -142,6 +147,7 @@ fn refuse_dashes(matches: &ArgMatches) -> anyhow::Result<()> {
 /// SQLite's `'localtime'` and `'utc'` follow the process's zone, and all nodes must give one answer.
 #[allow(unsafe_code)]
 fn keep_to_utc() {
+    let _ = std::env::var_os("TZ").map(|zone| child::USERS_ZONE.set(zone));
     // SAFETY: no other thread has been started yet.
     unsafe { std::env::set_var("TZ", "UTC0") };
 }

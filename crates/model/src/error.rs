@@ -51,6 +51,8 @@ pub enum Code {
     TokenExpired,
     /// A subscription cannot go on from where the client is. Subscribe afresh.
     StartOver,
+    /// The lease has ended, or is another node's. Take a new one.
+    LeaseGone,
     /// The change may or may not take effect.
     UnknownOutcome,
     /// A fault in the node, or a code that this client does not know.

@@ -204,7 +204,7 @@ impl From<ApiError> for Error {
             Code::Forbidden if error.error.starts_with(meshrow_node::READ_ONLY) => state::READ_ONLY,
             Code::Forbidden => state::NOT_ALLOWED,
             Code::Unauthorized => state::NOT_AUTHORIZED,
-            Code::NotFound => state::UNDEFINED_OBJECT,
+            Code::NotFound | Code::LeaseGone => state::UNDEFINED_OBJECT,
             Code::Conflict if error.statement.is_some() || is_lost_race(&error.error) => {
                 state::SERIALIZATION
             }

@@ -4,6 +4,7 @@ pub mod disk;
 mod file;
 pub mod fuzz;
 pub mod history;
+pub mod leases;
 pub mod network;
 pub mod operator;
 pub mod queue;

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::bundle::Bundle;
+use crate::engine::acks::reach::duty;
 use crate::engine::terms::Terms;
 use crate::engine::{Engine, Goal, HandedOver, Now, State, Status, report_period};
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, FleetId, MemberId, Micros, OriginId};
+use crate::lease::Outlook;
 use crate::overlay::{Clocks, Peer};
 use crate::replica::trust::DiskTrust;
 use crate::timeline::Doubt;
@@ -116,6 +118,19 @@ impl Engine {
     /// Whether that has caught up with every member since this node started or was cut off.
     pub fn has_judged_members(&self, staleness: Option<Micros>) -> bool {
         self.liveness.has_judged_all(staleness)
+    }
+
+    /// What holders of leases and janitors go by. Ask several times a second while there are any.
+    pub fn outlook(&mut self, now: Now) -> Outlook {
+        let staleness = self.staleness(now);
+        let outlook = duty::outlook(&mut self.node, &self.liveness, now, staleness);
+        self.settle(now.steady);
+        outlook
+    }
+
+    /// Asks again for these members, which were found dead.
+    pub fn doubt_deaths(&mut self, members: &[MemberId]) {
+        members.iter().for_each(|id| self.liveness.doubt(*id));
     }
 
     /// Every other node that this one knows of.

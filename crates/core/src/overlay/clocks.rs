@@ -20,6 +20,8 @@ const SMALL_LEAP: Micros = 60 * SECOND;
 /// A jump is followed once peers have judged it, or have been silent for this long.
 const QUARANTINE: Micros = 3 * SECOND;
 const SAMPLE_LIFE: Micros = 120 * SECOND;
+/// How long a peer's clock counts towards a row's expiry.
+const LATELY: Micros = 10 * SECOND;
 /// A reading is uncertain by half its round trip, so slower ones are ignored.
 const MAX_ROUND_TRIP: Micros = 2 * SECOND;
 /// Smaller errors draw no warning, since a slow reading could explain them.
@@ -58,6 +60,8 @@ pub struct Clocks {
     /// Each peer's offset, and when it was read. All were read since this clock last jumped.
     peers: BTreeMap<Address, (i64, Micros)>,
     sorted: Vec<i64>,
+    /// The least that each peer's offset can be, and when it was read.
+    least: BTreeMap<Address, (i64, Micros)>,
     /// How far peers last found this clock to be ahead, unless it has jumped since.
     error: Option<i64>,
     quarantine_until: Micros,
@@ -111,6 +115,8 @@ impl Clocks {
     }
 
     pub fn read_peer(&mut self, now: Micros, peer: Address, theirs: Reading, round_trip: Micros) {
+        self.least.retain(|_, (_, read)| now < *read + LATELY);
+        self.least.insert(peer, (theirs.wall.wrapping_sub(now) as i64, now));
         if round_trip > MAX_ROUND_TRIP {
             return;
         }
@@ -127,9 +133,19 @@ impl Clocks {
         }
     }
 
+    /// The latest time that at least two machines' clocks have passed, and most of those lately heard.
+    /// Stamps would not do, since one fast clock advances them all.
+    pub fn passed(&self, now: Micros, wall: Micros) -> Option<Micros> {
+        let heard = self.least.values().filter(|(_, read)| now < *read + LATELY);
+        let mut times = Vec::from_iter(heard.map(|it| now.wrapping_add_signed(it.0)).chain([wall]));
+        times.sort_unstable();
+        (times.len() >= 2).then(|| times[(times.len() - 1) / 2])
+    }
+
     /// Forgets the clocks of the other peers.
     pub fn keep_only(&mut self, now: Micros, is_member: impl Fn(Address) -> bool) {
         let before = self.peers.len();
+        self.least.retain(|peer, _| is_member(*peer));
         self.peers.retain(|peer, _| is_member(*peer));
         if self.peers.len() < before {
             self.judge(now);

@@ -390,6 +390,7 @@ impl Stranded<'_> {
                         Ok(Fitted { effect, is_partial, is_checked }) => {
                             replay.is_partial |= is_partial;
                             replay.is_unchecked |= !is_checked;
+                            let effect = effect.filter(|it| !fitter.is_of_ended_lease(it));
                             effect.into_iter().for_each(|it| writer.write(it, &mut buffer));
                         }
                         Err(why) => _ = replay.misfit.get_or_insert(why),

@@ -31,6 +31,7 @@ mod importing_text;
 mod jams;
 mod joining;
 mod large;
+mod leases;
 mod leaving;
 mod limits;
 mod live;

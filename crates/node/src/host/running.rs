@@ -8,6 +8,7 @@ use meshrow_core::consensus::Refusal;
 use meshrow_core::control::Control;
 use meshrow_core::engine::{Engine, Event, Now, Reached};
 use meshrow_core::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND};
+use meshrow_core::lease::Outlook;
 use meshrow_core::timeline::Timeline;
 use meshrow_disk::Run;
 use tokio::sync::oneshot;
@@ -98,6 +99,11 @@ impl Running {
 
     pub fn has_judged_members(&self) -> bool {
         self.engine.has_judged_members(self.engine.staleness(self.clock.now()))
+    }
+
+    pub fn outlook(&mut self) -> Outlook {
+        let now = self.now();
+        self.engine.outlook(now)
     }
 
     pub fn ping(&mut self, peers: &[Address]) {

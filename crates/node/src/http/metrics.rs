@@ -36,7 +36,7 @@ pub(super) fn render(
 
 type Metric = (&'static str, &'static str, f64);
 
-fn gauges(status: &Status) -> [Metric; 20] {
+fn gauges(status: &Status) -> [Metric; 22] {
     let up = status.peers.iter().filter(|peer| peer.alive).count();
     let snapshot = status.snapshot.clone().unwrap_or_default();
     [
@@ -55,6 +55,12 @@ fn gauges(status: &Status) -> [Metric; 20] {
             "old_disk_warnings",
             "Warnings that a replaced disk has yet to be retired",
             status.old_disk_warnings as f64,
+        ),
+        ("leases", "Leases that it holds", status.leases as f64),
+        (
+            "expiry_overdue_seconds",
+            "Time since the earliest deadline of a row that is still here",
+            status.expiry_overdue_seconds as f64,
         ),
         ("warnings", "Conditions that need an operator", status.warnings.len() as f64),
         (

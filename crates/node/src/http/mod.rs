@@ -6,6 +6,7 @@ mod connection;
 mod follow;
 mod guard;
 mod history;
+mod leases;
 mod live;
 mod metrics;
 mod ndjson;

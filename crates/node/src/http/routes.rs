@@ -6,7 +6,7 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_SECURITY_POLICY};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::middleware::map_request;
 use axum::response::{Html, IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -19,7 +19,7 @@ use super::body::{self, MAX_OTHER_BYTES, MAX_TRANSACTION_BYTES};
 use super::ndjson::Lines;
 use super::params::Params;
 use super::reply::{self, Failure, Reply, json};
-use super::{follow, history, live};
+use super::{follow, history, leases, live};
 use super::{metrics, page};
 use crate::node::Word;
 use crate::{Caller, Node, ReadOptions, WaitOptions, WriteOptions, record};
@@ -46,6 +46,9 @@ pub(super) fn router(node: Node) -> Router {
         .route("/v1/members/{who}/choose/{table}", post(choose))
         .route("/v1/digest", get(digest))
         .route("/v1/members", get(members))
+        .route(leases::LEASES, post(leases::grant))
+        .route("/v1/leases/{id}", delete(leases::end))
+        .route("/v1/leases/{id}/renew", post(leases::renew))
         .route("/v1/leave", post(leave))
         .route("/v1/stranded", get(stranded))
         .route("/v1/stranded/discard", post(discard_stranded))

@@ -13,6 +13,7 @@ mod figures;
 mod following;
 mod handover;
 mod history;
+mod leases;
 mod leaving;
 mod live;
 mod member_warnings;
@@ -110,6 +111,7 @@ struct Shared {
     /// Scans read the whole file, so they take turns.
     scanning: Arc<tokio::sync::Mutex<()>>,
     history: history::Turns,
+    leases: leases::Leases,
     figures: figures::Figures,
     last_view: status::LastView,
     judged: parking_lot::Mutex<members_table::Judged>,
@@ -163,6 +165,7 @@ impl Node {
             questions: ask::Questions::default(),
             scanning: Arc::default(),
             history: history::Turns::default(),
+            leases: leases::Leases::default(),
             figures: figures::Figures::default(),
             last_view: status::LastView::default(),
             judged: Default::default(),

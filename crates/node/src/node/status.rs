@@ -52,6 +52,8 @@ impl Node {
             stranded: disk.stranded,
             subscriptions: self.0.live.count() as u64,
             followers: self.0.followers.upstream.streams() as u64,
+            leases: self.lease_count(),
+            expiry_overdue_seconds: self.overdue_seconds(),
             snapshot: disk.catch_up.map(snapshot_status),
             diverged: !disk.refused.is_empty(),
             warnings: (self.estranged_warning().into_iter())
@@ -67,6 +69,7 @@ impl Node {
                 .chain(disk.stalls)
                 .chain(disk.log_damage)
                 .chain(disk.uncomputable.into_iter().map(of_rows))
+                .chain(self.lease_warnings().into_iter().map(of_rows))
                 .chain(fleet.warnings)
                 .collect(),
             rows_per_second: self.rows_per_second(disk.rows_applied),

@@ -9,6 +9,7 @@ use meshrow_schema::Affinity;
 use rusqlite::types::ValueRef;
 
 use crate::rows::key::{self, Collation};
+use crate::sql::leases::Leasing;
 use crate::sql::limits::max_value_bytes;
 use crate::sql::pitfalls;
 use crate::{Error, Result};
@@ -25,6 +26,7 @@ pub(crate) struct Layout {
     pub key: Vec<KeyPart>,
     /// See [`pitfalls::guard`].
     pub guard: String,
+    pub leasing: Option<Leasing>,
     /// The value of each [first default](meshrow_schema::Column::first_default), once it is needed.
     first_defaults: Vec<(ColumnId, String, OnceLock<Value>)>,
 }
@@ -114,6 +116,7 @@ impl Layout {
             max_value_bytes: max_value_bytes(table),
             key: Vec::new(),
             guard: pitfalls::guard(table),
+            leasing: Leasing::of(table),
             first_defaults: (table.columns.iter())
                 .filter_map(|it| Some((it.id, it.first_default.clone()?, OnceLock::new())))
                 .collect(),

@@ -5,6 +5,7 @@ pub(crate) mod caller;
 pub(crate) mod capture;
 pub(crate) mod describe;
 pub(crate) mod keyed;
+pub(crate) mod leases;
 pub(crate) mod limits;
 pub(crate) mod members;
 mod numbering;

@@ -238,7 +238,7 @@ impl World {
     }
 
     /// Carries out the engine's actions and schedules its next tick.
-    fn drain(&mut self, host: Host) {
+    pub(super) fn drain(&mut self, host: Host) {
         while let Some(action) = self.machines[host].run.as_mut().and_then(|run| run.engine.poll())
         {
             self.perform(host, action);

@@ -9,6 +9,7 @@ mod forgetting;
 mod host;
 mod images;
 mod install;
+mod janitors;
 pub(crate) mod leaving;
 mod model;
 mod moves;

@@ -16,6 +16,7 @@ mod jams;
 mod large_decrees;
 mod late_writes;
 mod latecomers;
+mod leases;
 mod liveness;
 mod many_sides;
 mod migrations;

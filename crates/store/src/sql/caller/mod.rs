@@ -6,14 +6,15 @@ pub mod refused;
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU64;
-use std::sync::Arc;
 use std::sync::atomic::{
     AtomicBool, AtomicU64,
     Ordering::{Relaxed, SeqCst},
 };
+use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use meshrow_model::{ApiError, Code};
+use meshrow_schema::leases::is_lease_table;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,9 @@ use self::reach::Reach;
 use crate::Schema;
 
 const DENIED: &str = "permission denied: ";
+
+static JANITOR: LazyLock<Caller> =
+    LazyLock::new(|| Caller::new("(janitor)", Role::Admin, Grants::default()));
 
 /// What a client may do. Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -120,6 +124,15 @@ impl Caller {
         &Self(None)
     }
 
+    /// The node itself, when it keeps leases and deletes rows that have ended.
+    pub fn janitor() -> Self {
+        JANITOR.clone()
+    }
+
+    pub(crate) fn is_janitor(&self) -> bool {
+        self.0.as_ref().zip(JANITOR.0.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
+    }
+
     /// The token's name, which is empty if there is no token.
     pub fn name(&self) -> &str {
         self.0.as_ref().map_or("", |it| &it.name)
@@ -144,8 +157,9 @@ impl Caller {
         self.role() >= Role::Read && matches!(self.grants().read, Tables::All)
     }
 
+    /// Every reader may see which leases are live.
     pub fn may_read(&self, table: &str) -> bool {
-        self.role() >= Role::Read && self.grants().read.contains(table)
+        self.role() >= Role::Read && (self.grants().read.contains(table) || is_lease_table(table))
     }
 
     pub fn may_write(&self, table: &str) -> bool {
@@ -253,6 +267,11 @@ impl Caller {
     /// Refuses a transaction before it runs, while the token is ahead of its rate.
     pub fn check_rate(&self) -> Result<(), ApiError> {
         self.spend(0)
+    }
+
+    /// Counts a row that the node writes on its behalf.
+    pub fn charge_one_row(&self) -> Result<(), ApiError> {
+        self.spend(1)
     }
 
     /// Counts a transaction's rows against the rate, less what its earlier runs have `paid`.

@@ -172,6 +172,9 @@ impl Recorder {
         row: &[ValueRef<'_>],
         is_cell: impl Fn(usize) -> bool,
     ) -> Result<()> {
+        if let Some(leasing) = layout.leasing {
+            leasing.check(layout, &self.caller, op, row).map_err(Error::Client)?;
+        }
         let Spare { writer, effect } = &mut self.spare;
         (effect.table, effect.op) = (layout.id, op);
         effect.key.resize(layout.key.len(), Value::Null);

@@ -35,6 +35,8 @@ const VOUCHED: Micros = 3 * SECOND;
 const NEIGHBOURS: usize = 2;
 /// The most suspects that one round takes up. A heal can bring a rumour about every member.
 const BATCH: usize = 16;
+/// Voters are few, and hide the leases of the dead, so they take more.
+const VOTERS_BATCH: usize = 128;
 /// How long after a start or a cut a node may still lack the fleet's rumours.
 const RUMOUR_TIME: Micros = 2 * SECOND;
 /// How many of its region a node that is cut off takes as witnesses. With only a few, a handful
@@ -72,8 +74,8 @@ enum Step {
     /// The inquiry with this ticket asks for it.
     Asked(u64),
     /// It was found dead when it had denied this many rumours. It may deny another through peers
-    /// that reach it, though this node does not.
-    Closed(u32),
+    /// that reach it, though this node does not. The time is when that inquiry began.
+    Closed(u32, Micros),
 }
 
 #[derive(Debug)]
@@ -95,7 +97,7 @@ impl Liveness {
     }
 }
 
-fn can_tell(staleness: Option<Micros>) -> bool {
+pub fn can_tell(staleness: Option<Micros>) -> bool {
     staleness.is_some_and(|stale| stale <= KNOWS_WITHIN)
 }
 
@@ -111,7 +113,7 @@ fn is_neighbour(node: &Node, id: MemberId) -> bool {
 impl Suspect {
     /// A death that was kept through a start or a cut counts only once it has been found again.
     fn is_judged(&self) -> bool {
-        self.is_alive == Some(true) || matches!(self.step, Step::Closed(_))
+        self.is_alive == Some(true) || matches!(self.step, Step::Closed(..))
     }
 }
 
@@ -129,6 +131,20 @@ impl Liveness {
         let is_known = |id| can_tell(staleness) && (self.has_rumours || has_answered(node, id));
         verdicts.retain(|id, is_alive| !*is_alive || is_known(*id));
         verdicts
+    }
+
+    /// The members that have been found dead, each with the start of the silence that proved it.
+    pub fn silences(&self) -> impl Iterator<Item = (MemberId, Micros)> {
+        self.suspects.iter().filter_map(|(id, it)| match it.step {
+            Step::Closed(_, began) => Some((*id, began)),
+            Step::Due(_) | Step::Asked(_) => None,
+        })
+    }
+
+    /// Asks again for a member that was found dead.
+    pub fn doubt(&mut self, id: MemberId) {
+        let closed = self.suspects.get_mut(&id).filter(|it| matches!(it.step, Step::Closed(..)));
+        closed.into_iter().for_each(|it| it.step = Step::Due(0));
     }
 
     pub fn has_judged_all(&self, staleness: Option<Micros>) -> bool {
@@ -179,7 +195,7 @@ impl Liveness {
             if node.overlay.is_alive(member.member_info.address) {
                 node.overlay.probe(now, member.member_info.address);
             }
-            suspect.is_alive == Some(false) && !matches!(suspect.step, Step::Closed(_))
+            suspect.is_alive == Some(false) && !matches!(suspect.step, Step::Closed(..))
         });
     }
 
@@ -205,7 +221,7 @@ impl Liveness {
             let mut suspect =
                 known.remove(&id).unwrap_or(Suspect { is_alive, step: Step::Due(now) });
             let denials = node.overlay.denials(member.member_info.address);
-            if matches!(suspect.step, Step::Closed(then) if then != denials) {
+            if matches!(suspect.step, Step::Closed(then, _) if then != denials) {
                 suspect.step = Step::Due(now);
             }
             self.suspects.insert(id, suspect);
@@ -228,7 +244,9 @@ impl Liveness {
         if !due.is_empty() {
             let ticket = node.rng.u64(..);
             due.sort_by_key(|(at, _)| *at);
-            due.into_iter().take(BATCH).for_each(|(_, it)| it.step = Step::Asked(ticket));
+            let is_voter = node.durable.voters().contains(&node.member);
+            let batch = if is_voter { VOTERS_BATCH } else { BATCH };
+            due.into_iter().take(batch).for_each(|(_, it)| it.step = Step::Asked(ticket));
             let inquiry =
                 Inquiry { began: now, is_relayed: false, witnesses: Witnesses::default() };
             self.inquiries.insert(ticket, inquiry);
@@ -246,7 +264,7 @@ impl Liveness {
             let is_proved = inquiry.witnesses.prove_silence(now, witnesses).is_ok();
             if is_proved || asked.is_empty() {
                 for (_, address, suspect) in asked {
-                    let step = Step::Closed(node.overlay.denials(address));
+                    let step = Step::Closed(node.overlay.denials(address), inquiry.began);
                     *suspect = Suspect { is_alive: Some(false), step };
                 }
                 return false;

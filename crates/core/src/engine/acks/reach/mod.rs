@@ -4,6 +4,7 @@
 //! member answers as soon as it holds the write, so nobody polls. The asker retries for the members
 //! that have not answered.
 
+pub mod duty;
 pub mod liveness;
 pub mod routing;
 pub mod witnesses;

@@ -1,0 +1,68 @@
+//! Leases while machines and links fail. Each [`Agent`] fails its test if its lease is ever refused.
+
+use serde_json::json;
+
+use super::{Agent, HEALTHY, INSTANCES, STORED, await_rows, fleet_with, names};
+use crate::harness::{Http, eventually};
+
+fn in_the_file(node: &Http) -> Vec<String> {
+    let path = node.status()["db_path"].as_str().unwrap().to_owned();
+    let flags = rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY;
+    let conn = rusqlite::Connection::open_with_flags(path, flags).unwrap();
+    let mut query = conn.prepare(HEALTHY).unwrap();
+    query.query_map([], |row| row.get(0)).unwrap().map(Result::unwrap).collect()
+}
+
+#[test]
+fn a_dead_machine_is_hidden_and_returns_without_the_agent_that_died_meanwhile() {
+    let fleet = fleet_with(3, 1, INSTANCES);
+    let (node, others) = (fleet.n(2), [fleet.n(0), fleet.n(1)]);
+    let _live = Agent::start(&node, "live", 8);
+    for is_paused in [false, true] {
+        let dying = Agent::start(&node, "dying", 8);
+        await_rows(&others, HEALTHY, &["dying", "live"]);
+        if is_paused { fleet.pause("n2") } else { fleet.kill("n2") }.unwrap();
+        await_rows(&others, HEALTHY, &[]);
+        dying.die();
+        assert_eq!(others[0].rows(STORED), names(&["dying", "live"]));
+        assert_eq!(in_the_file(&others[0]), [""; 0]);
+        if is_paused { fleet.resume("n2") } else { fleet.start("n2") }.unwrap();
+        eventually("the machine is back", || others[0].rows(HEALTHY) != json!([]));
+        assert_eq!(others[0].rows(HEALTHY), names(&["live"]));
+        assert_eq!(in_the_file(&others[0]), ["live"]);
+    }
+    fleet.converge();
+}
+
+#[test]
+fn each_side_of_a_cut_goes_on_and_the_heal_shows_all() {
+    let fleet = fleet_with(9, 3, INSTANCES);
+    let region = fleet.node("n1").unwrap().region;
+    let (inside, outside) = ([fleet.n(1), fleet.n(4)], [fleet.n(0), fleet.n(8)]);
+    let _agents = [(1, "in"), (7, "neighbour"), (0, "out")]
+        .map(|(at, name)| Agent::start(&fleet.n(at), name, 8));
+    await_rows(&fleet.all(), HEALTHY, &["in", "neighbour", "out"]);
+    fleet.skew("n1", 7_200_000).and_then(|_| fleet.partition(&region)).unwrap();
+    await_rows(&outside, HEALTHY, &["out"]);
+    let _new = Agent::start(&inside[1], "new", 8);
+    fleet.kill("n7").unwrap();
+    await_rows(&inside, HEALTHY, &["in", "new", "out"]);
+    fleet.heal().and_then(|_| fleet.start("n7")).unwrap();
+    fleet.n(7).await_health();
+    await_rows(&fleet.all(), HEALTHY, &["in", "neighbour", "new", "out"]);
+    fleet.converge();
+}
+
+#[test]
+fn a_retired_members_rows_are_deleted() {
+    let fleet = fleet_with(4, 1, INSTANCES);
+    let (_kept, lost) =
+        (Agent::start(&fleet.n(0), "kept", 60), Agent::start(&fleet.n(3), "lost", 60));
+    await_rows(&fleet.all(), HEALTHY, &["kept", "lost"]);
+    drop(lost);
+    fleet.kill("n3").unwrap();
+    eventually("it is retired", || fleet.n(0).post("/v1/members/n3/retire", "").status == 200);
+    let left = "SELECT service FROM instances UNION ALL SELECT 'lease' FROM meshrow_leases
+        UNION ALL SELECT 'presence' FROM meshrow_presence";
+    await_rows(&fleet.all()[..3], left, &["kept", "lease", "presence"]);
+}

@@ -1,0 +1,229 @@
+//! The SQL of leases and sweeps, for one version of the schema.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use meshrow_api::{ApiError, Statement, Value, WriteReply};
+use meshrow_core::ids::MemberId;
+use meshrow_core::lease::{LeaseId, Presence};
+use meshrow_schema::leases::{LEASES, PRESENCE};
+use meshrow_schema::{Catalog, Column, Table, quote};
+use meshrow_store::{Caller, Collected, Line, Pin, Script, Step};
+use tokio::sync::Notify;
+
+use crate::{Node, ReadOptions, WriteOptions};
+
+/// The most rows of one table in one of the janitor's transactions. Small writes wait behind it.
+pub(super) const BATCH: u64 = 1000;
+
+pub(super) struct Tables {
+    version: u64,
+    pub has_leases: bool,
+    pub leased: Vec<Swept>,
+    pub expiring: Vec<Swept>,
+}
+
+/// A table, and the column by which its rows end.
+pub(super) struct Swept {
+    pub id: u32,
+    pub name: String,
+    /// These three are SQL.
+    table: String,
+    column: String,
+    key: String,
+}
+
+impl Tables {
+    fn of(catalog: &Catalog) -> Self {
+        let with = |column: fn(&Table) -> Option<&Column>| {
+            Vec::from_iter(catalog.tables.iter().filter_map(|it| Some(Swept::of(it, column(it)?))))
+        };
+        Self {
+            version: catalog.version,
+            has_leases: catalog.has_leases(),
+            leased: with(Table::lease_column),
+            expiring: with(Table::deadline_column),
+        }
+    }
+
+    /// Deletes these leases with their rows.
+    pub fn end(&self, ids: &[LeaseId]) -> Vec<Statement> {
+        let (marks, all) = (vec!["?"; ids.len()].join(","), self.with_leases());
+        let delete = |(table, column)| {
+            let ids = ids.iter().map(|id| id.to_string().into());
+            Statement::new(format!("DELETE FROM {table} WHERE {column} IN ({marks})"), ids)
+        };
+        all.map(delete).collect()
+    }
+
+    /// Each table that names leases, with its column. That of the leases themselves is last.
+    fn with_leases(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.leased.iter().map(|it| (&*it.table, &*it.column)).chain([(LEASES, "id")])
+    }
+
+    /// Each gives one lease of every member that has a row in one table, skipping from one to the next.
+    pub fn holders(&self) -> impl Iterator<Item = Statement> {
+        self.with_leases().map(|(table, column)| {
+            let least = format!("SELECT min(t.{column}) FROM main.{table} t");
+            let next = format!("{least} WHERE t.{column} > substr(found.id, 1, 16) || '~'");
+            let all = format!("{least} UNION ALL SELECT ({next}) FROM found WHERE id NOT NULL");
+            let sql =
+                format!("WITH RECURSIVE found (id) AS ({all}) SELECT id FROM found LIMIT 100000");
+            Statement::new(sql, [])
+        })
+    }
+
+    /// Deletes some of what a member that has gone left behind. Its leases go first, which hides the rest.
+    pub fn clear(&self, member: MemberId) -> Vec<Statement> {
+        let leases = Swept {
+            id: 0,
+            name: LEASES.into(),
+            table: LEASES.into(),
+            column: "id".into(),
+            key: "id".into(),
+        };
+        let delete =
+            |it: &Swept| it.delete(&format!("{} BETWEEN ? AND ?", it.column), bounds(member));
+        [absent(member), delete(&leases)]
+            .into_iter()
+            .chain(self.leased.iter().map(delete))
+            .collect()
+    }
+}
+
+impl Swept {
+    fn of(table: &Table, column: &Column) -> Self {
+        let key = Vec::from_iter(table.key_columns().map(|it| quote(&it.name))).join(", ");
+        let name = table.name.clone();
+        Self { id: table.id, table: quote(&name), name, column: quote(&column.name), key }
+    }
+
+    fn delete(&self, condition: &str, params: impl IntoIterator<Item = Value>) -> Statement {
+        let Self { table, column, key, .. } = self;
+        let some =
+            format!("SELECT {key} FROM {table} WHERE {condition} ORDER BY {column} LIMIT {BATCH}");
+        Statement::new(format!("DELETE FROM {table} WHERE ({key}) IN ({some})"), params)
+    }
+
+    /// Gives the earliest deadline, the same in seconds, and its row's key.
+    pub fn oldest(&self) -> Statement {
+        let Self { table, column, key, .. } = self;
+        let rows = format!("FROM {table} WHERE {column} NOT NULL ORDER BY {column} LIMIT 1");
+        Statement::new(format!("SELECT {column}, unixepoch({column}), {key} {rows}"), [])
+    }
+
+    /// Deletes the oldest of the rows whose deadline is this time or earlier.
+    pub fn expire(&self, passed: Value) -> Statement {
+        self.delete(&format!("{} <= ?", self.column), [passed])
+    }
+
+    pub fn any_row_of(&self, id: LeaseId) -> Statement {
+        let sql = format!("SELECT 1 FROM {} WHERE {} = ? LIMIT 1", self.table, self.column);
+        Statement::new(sql, [id.to_string().into()])
+    }
+
+    /// Gives this member's leases that have rows here, and are gone. A slow write can leave such rows.
+    pub fn orphans(&self, member: MemberId) -> Statement {
+        let Self { table, column, .. } = self;
+        let sql = format!(
+            "SELECT DISTINCT t.{column} FROM {table} t WHERE t.{column} BETWEEN ? AND ?
+             AND NOT EXISTS (SELECT 1 FROM {LEASES} l WHERE l.id = t.{column})"
+        );
+        Statement::new(sql, bounds(member))
+    }
+}
+
+fn bounds(member: MemberId) -> [Value; 2] {
+    LeaseId::bounds(member).map(Value::from)
+}
+
+pub(super) fn grant(id: LeaseId, ttl: u64) -> Statement {
+    let values = [id.to_string().into(), id.holder.to_string().into(), Value::Integer(ttl as i64)];
+    Statement::new(format!("INSERT INTO {LEASES} VALUES (?, ?, ?)"), values)
+}
+
+pub(super) fn leases_of(member: MemberId) -> Statement {
+    Statement::new(format!("SELECT id, ttl FROM {LEASES} WHERE id BETWEEN ? AND ?"), bounds(member))
+}
+
+pub(super) fn presences() -> Statement {
+    Statement::new(format!("SELECT member, nonce FROM {PRESENCE}"), [])
+}
+
+pub(super) fn presence_of(member: MemberId) -> Statement {
+    Statement::new(
+        format!("SELECT 1 FROM {PRESENCE} WHERE member = ?"),
+        [member.to_string().into()],
+    )
+}
+
+/// Deletes all of a member's presence rows.
+pub(super) fn absent(member: MemberId) -> Statement {
+    Statement::new(format!("DELETE FROM {PRESENCE} WHERE member = ?"), [member.to_string().into()])
+}
+
+/// Gives a member a new presence row, if it has none.
+pub(super) fn present(member: MemberId) -> Statement {
+    let sql = format!(
+        "INSERT INTO {PRESENCE} SELECT ?1, ?2 WHERE NOT EXISTS (SELECT 1 FROM {PRESENCE} WHERE member = ?1)"
+    );
+    Statement::new(sql, values(Presence { member, nonce: fastrand::u64(..) }))
+}
+
+pub(super) fn hide(row: Presence) -> Statement {
+    Statement::new(format!("DELETE FROM {PRESENCE} WHERE member = ? AND nonce = ?"), values(row))
+}
+
+fn values(Presence { member, nonce }: Presence) -> [Value; 2] {
+    [member.to_string().into(), format!("{nonce:016x}").into()]
+}
+
+pub(super) fn presence_in(row: &[Value]) -> Option<Presence> {
+    let nonce = u64::from_str_radix(row[1].as_str()?, 16).ok()?;
+    Some(Presence { member: row[0].as_str()?.parse().ok()?, nonce })
+}
+
+pub(super) fn lease_in(row: &[Value]) -> Option<LeaseId> {
+    row[0].as_str()?.parse().ok()
+}
+
+impl Node {
+    pub(super) async fn swept_tables(&self) -> Result<Arc<Tables>, ApiError> {
+        let number = self.schema_number();
+        if let Some((_, known)) = self.0.leases.tables.lock().clone().filter(|it| it.0 == number) {
+            return Ok(known);
+        }
+        let schema = self.schema().await?;
+        let tables =
+            Arc::new(crate::node::unblock(move || Ok(Tables::of(schema.catalog()))).await?);
+        *self.0.leases.tables.lock() = Some((number, tables.clone()));
+        Ok(tables)
+    }
+
+    pub(super) async fn look_up(&self, query: Statement) -> Result<Vec<Vec<Value>>, ApiError> {
+        let sink = |_| Collected::with_limit(usize::MAX);
+        Ok(self.query(query, None, &ReadOptions::default(), sink).await?.rows)
+    }
+
+    /// Runs the node's own transaction. On another schema a name may mean a table whose rows do not
+    /// end, so it is then a conflict.
+    pub(super) async fn tend(
+        &self,
+        tables: &Tables,
+        statements: Vec<Statement>,
+    ) -> Result<WriteReply, ApiError> {
+        let (caller, pin) = (Caller::janitor(), Pin::at(SystemTime::now()));
+        let line = |statement| {
+            let (made_for, input, memo) = Default::default();
+            let caller = caller.clone();
+            Arc::new(Line { statement, made_for, caller, pin, input, copies: false, memo })
+        };
+        let script = Script {
+            steps: Arc::new(vec![Step::on_version(tables.version, &caller)]),
+            new: statements.into_iter().map(line).collect(),
+            ..Script::default()
+        };
+        let options = WriteOptions { caller, strict: Some(false), ..WriteOptions::default() };
+        self.commit(script, &options, &Notify::new()).await
+    }
+}

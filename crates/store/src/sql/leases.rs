@@ -1,0 +1,69 @@
+//! Who may write the rows of leases. Every client's row change is judged here as it is recorded.
+//!
+//! Only a lease's holder inserts its rows. So the holder has them all when it deletes them.
+
+use std::sync::OnceLock;
+
+use meshrow_core::lease::LeaseId;
+use meshrow_core::rows::Op;
+use meshrow_model::{ApiError, Code};
+use rusqlite::types::ValueRef;
+
+use crate::Caller;
+use crate::rows::layout::Layout;
+
+type Holds = Box<dyn Fn(LeaseId) -> Result<bool, ApiError> + Send + Sync>;
+
+static HOLDS: OnceLock<Holds> = OnceLock::new();
+
+/// A table's part in leases.
+#[derive(Clone, Copy)]
+pub(crate) enum Leasing {
+    /// Its column at this position names a lease.
+    Rows(usize),
+    /// It is one of the two that nodes keep.
+    Records,
+}
+
+/// Says how to tell whether this process holds a lease. Until then it holds none.
+pub fn judge_leases_by(holds: impl Fn(LeaseId) -> Result<bool, ApiError> + Send + Sync + 'static) {
+    let _ = HOLDS.set(Box::new(holds));
+}
+
+impl Leasing {
+    pub fn of(table: &meshrow_schema::Table) -> Option<Self> {
+        let position = |id| table.stored_columns().position(|it| it.id == id);
+        let rows = table.lease_column().and_then(|it| position(it.id)).map(Self::Rows);
+        rows.or_else(|| table.is_for_leases().then_some(Self::Records))
+    }
+
+    pub fn check(
+        self,
+        layout: &Layout,
+        caller: &Caller,
+        op: Op,
+        row: &[ValueRef<'_>],
+    ) -> Result<(), ApiError> {
+        match self {
+            _ if caller.is_janitor() => Ok(()),
+            Self::Records => {
+                let table = &layout.name;
+                let error = format!("only nodes write {table}. Take and end leases at /v1/leases");
+                Err(ApiError::new(Code::Forbidden, error))
+            }
+            Self::Rows(at) if op == Op::Insert => {
+                let id = row[at].as_str().ok().and_then(|it| it.parse().ok());
+                if id.zip(HOLDS.get()).map_or(Ok(false), |(id, holds)| holds(id))? {
+                    return Ok(());
+                }
+                let error = format!(
+                    "FOREIGN KEY constraint failed: {}.{} must name a lease that this node has \
+                     granted, and that has not ended",
+                    layout.name, layout.columns[at].name
+                );
+                Err(ApiError::new(Code::Constraint, error))
+            }
+            Self::Rows(_) => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! Leases and expiry.
+
+use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_sim::leases::{self, Fleet};
+use meshrow_sim::world::Counts;
+
+const SEEDS: std::ops::Range<u64> = 0..60;
+
+#[test]
+fn every_history_keeps_the_promises_of_leases_and_expiry() {
+    let (mut total, mut broken) = (Counts::new(), Vec::new());
+    for seed in meshrow_seeds::range(SEEDS) {
+        match leases::run(seed) {
+            Ok(counts) => counts.into_iter().for_each(|it| *total.entry(it.0).or_default() += it.1),
+            Err(why) => broken.push(format!("seed {seed}: {why}")),
+        }
+    }
+    println!("{total:#?}");
+    assert!(broken.is_empty(), "{broken:#?}");
+    let is_short = meshrow_seeds::range(SEEDS).count() < SEEDS.count();
+    assert!(is_short || total.len() == 11, "some kind of event was never reached");
+}
+
+/// The milliseconds until no other host serves the agents of these hosts, once they fall silent.
+fn time_to_hide(seed: u64, regions: usize, silent: &[usize]) -> u64 {
+    let mut fleet = Fleet::new(seed, regions).unwrap();
+    let agents = Vec::from_iter(silent.iter().map(|host| fleet.spawn(*host)));
+    let others = Vec::from_iter(fleet.world.hosts().filter(|it| !silent.contains(it)));
+    let served = |fleet: &Fleet| {
+        let pairs = others.iter().flat_map(|host| agents.iter().map(move |it| (*host, *it)));
+        pairs.filter(|(host, agent)| fleet.serves(*host, *agent)).count()
+    };
+    fleet.run(3 * SECOND + seed * 100 * MILLI).unwrap();
+    assert_eq!(served(&fleet), others.len() * agents.len());
+    let began = fleet.world.now();
+    fleet.split_off(silent);
+    while served(&fleet) > 0 {
+        fleet.run(100 * MILLI).unwrap();
+    }
+    (fleet.world.now() - began) / MILLI
+}
+
+#[test]
+fn a_machine_that_falls_silent_is_hidden_within_ten_seconds() {
+    for regions in [1, 3, 12] {
+        let times = meshrow_seeds::range(0..9)
+            .map(|seed| time_to_hide(seed % 30, regions, &[seed as usize % (3 * regions)]));
+        let times = Vec::from_iter(times);
+        println!("{regions} regions: {times:?}");
+        assert!(times.iter().all(|it| *it <= 10_000), "{regions} regions: {times:?}");
+    }
+}

@@ -113,7 +113,9 @@ impl Plan {
             host.with_rows(&mut |rows| lot.iter().try_for_each(|place| plan_row(*place, rows)))?;
         }
         self.bytes += out.len();
-        Ok(Round { keys, effects: out.finish().map_err(unreadable)?, count })
+        let effects = out.finish().map_err(unreadable)?;
+        meshrow_store::check_leases(&catalog, &effects)?;
+        Ok(Round { keys, effects, count })
     }
 
     fn list(&mut self, place: usize, (table, key): (&Table, &[Value]), aim: &Aim) {

@@ -113,6 +113,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if !source.left_out.is_empty() {
             remark(format!("Left out as replication's bookkeeping: {}", source.left_out.join(", ")));
         }
+        if !source.leased.is_empty() {
+            remark(format!("Left out the rows that belong to leases: {}", source.leased.join(", ")));
+        }
         for table in &source.tables {
             for (name, _) in &table.generated {
                 remark(format!("Left out the values of the generated column {}.{name}", table.name));

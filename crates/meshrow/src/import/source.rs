@@ -54,6 +54,8 @@ pub struct Source {
     pub tables: Vec<Table>,
     /// The tables that were taken for bookkeeping.
     pub left_out: Vec<String>,
+    /// The tables that are created without their rows, whose leases no node of this fleet has granted.
+    pub leased: Vec<String>,
 }
 
 /// A table, index, view or trigger.
@@ -102,6 +104,7 @@ impl Source {
             .query_map([], |row| row.try_into())?
             .collect::<Result<_, _>>()?;
         let (mut objects, mut tables, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
+        let mut leased = Vec::new();
         for (kind, table, sql, is_bookkeeping) in found {
             if !only.is_empty() && !only.iter().any(|name| name.eq_ignore_ascii_case(&table)) {
                 continue;
@@ -115,20 +118,23 @@ impl Source {
             let sql = meshrow_schema::without_guards(&sql);
             // A view's results may be named by their text.
             let sql = if kind == "view" { sql } else { with_plain_numbers(&sql) };
-            if kind == "table" {
+            if kind == "table" && is_of_leases(&table, &sql) {
+                leased.push(table.clone());
+            } else if kind == "table" {
                 tables.push(Table::describe(&conn, &table, &sql, state)?);
             }
             objects.push(Object { table, sql });
         }
         for name in only {
-            let found = tables.iter().any(|table| table.name.eq_ignore_ascii_case(name));
+            let mut names = tables.iter().map(|it| &it.name).chain(&leased);
+            let found = names.any(|it| it.eq_ignore_ascii_case(name));
             ensure!(found, "it has no table called {name}");
         }
-        ensure!(!tables.is_empty(), "it has no tables");
+        ensure!(!tables.is_empty() || !leased.is_empty(), "it has no tables");
         if matches!(state, State::Unknown) {
             check(path, &mut tables)?;
         }
-        Ok(Self { conn, notation: None, objects, tables, left_out })
+        Ok(Self { conn, notation: None, objects, tables, left_out, leased })
     }
 
     /// Sorts the columns by whether the fleet stores or generates their values.
@@ -200,6 +206,12 @@ impl Source {
         }
         Ok(damage)
     }
+}
+
+fn is_of_leases(name: &str, sql: &str) -> bool {
+    let is_so = |it: &meshrow_schema::Table| it.is_for_leases() || it.lease_column().is_some();
+    sql.contains("meshrow_")
+        && Catalog::from_stored(&[sql]).is_ok_and(|it| it.table(name).is_some_and(is_so))
 }
 
 /// The fleet takes no `10_000` in a schema, since an older SQLite cannot parse it.

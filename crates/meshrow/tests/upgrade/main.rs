@@ -9,6 +9,7 @@ mod halted;
 #[allow(dead_code)]
 #[path = "../node/harness.rs"]
 mod harness;
+mod leases;
 mod load;
 mod midway;
 mod mixed;

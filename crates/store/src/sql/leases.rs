@@ -5,12 +5,13 @@
 use std::sync::OnceLock;
 
 use meshrow_core::lease::LeaseId;
-use meshrow_core::rows::Op;
+use meshrow_core::rows::{EffectReader, Op};
 use meshrow_model::{ApiError, Code};
+use meshrow_schema::{Catalog, Table};
 use rusqlite::types::ValueRef;
 
-use crate::Caller;
 use crate::rows::layout::Layout;
+use crate::{Caller, Error, bound};
 
 type Holds = Box<dyn Fn(LeaseId) -> Result<bool, ApiError> + Send + Sync>;
 
@@ -30,8 +31,23 @@ pub fn judge_leases_by(holds: impl Fn(LeaseId) -> Result<bool, ApiError> + Send 
     let _ = HOLDS.set(Box::new(holds));
 }
 
+/// Judges a client's effects that no statement has made, as an undo's.
+pub fn check_leases(catalog: &Catalog, effects: &[u8]) -> crate::Result<()> {
+    let tables = catalog.tables.iter().filter(|it| Leasing::of(it).is_some());
+    let layouts = tables.map(Layout::of).collect::<crate::Result<Vec<_>>>()?;
+    let mut effects = EffectReader::new(if layouts.is_empty() { &[] } else { effects });
+    while let Some(effect) = effects.read()? {
+        let Some(layout) = layouts.iter().find(|it| it.id == effect.table) else { continue };
+        let mut row = vec![ValueRef::Null; layout.columns.len()];
+        layout.key.iter().zip(&effect.key).for_each(|(part, it)| row[part.position] = bound(it));
+        let check = |it: Leasing| it.check(layout, Caller::unlimited(), effect.op, &row);
+        layout.leasing.map_or(Ok(()), check).map_err(Error::Client)?;
+    }
+    Ok(())
+}
+
 impl Leasing {
-    pub fn of(table: &meshrow_schema::Table) -> Option<Self> {
+    pub fn of(table: &Table) -> Option<Self> {
         let position = |id| table.stored_columns().position(|it| it.id == id);
         let rows = table.lease_column().and_then(|it| position(it.id)).map(Self::Rows);
         rows.or_else(|| table.is_for_leases().then_some(Self::Records))

@@ -43,7 +43,7 @@ fn a_command_has_its_lease_and_its_own_environment_and_status() {
     assert!(String::from_utf8_lossy(&output.stdout).contains("1 Asia/Tokyo"), "{output:?}");
     assert_eq!(output.status.code(), Some(7));
 
-    let output = command(&node, &["--register", "INSERT INTO nothing VALUES (?)"], "echo ran")
+    let output = command(&node, &["--register", "INSERT INTO missing VALUES (?)"], "echo ran")
         .output()
         .unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("no such table"), "{output:?}");

@@ -3,7 +3,7 @@
 use super::{await_rows, fleet_with, names};
 use crate::harness::{Http, eventually, numbers};
 
-const BANS: &str = "CREATE TABLE bans (ip TEXT, expires TIMESTAMPTZ, PRIMARY KEY (ip, expires))
+pub const BANS: &str = "CREATE TABLE bans (ip TEXT, expires TIMESTAMPTZ, PRIMARY KEY (ip, expires))
     WITH (ttl_expiration_expression = 'expires')";
 const BANNED: &str = "SELECT DISTINCT ip FROM bans ORDER BY 1";
 

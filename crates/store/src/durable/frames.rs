@@ -237,6 +237,8 @@ impl Frames {
         let (wal, mut out) = (Wal::open(&file)?.ok_or_else(wal_changed)?, Output::to(&file));
         self.sum_again(&wal, &mut out)?;
         self.checksums().ahead.claim(frame + 1);
+        // The page that an earlier log had in this frame must not be looked for there.
+        self.checksums().on_frame(frame, first);
         // So no stale header is in the way, and showing the batch needs no room.
         out.put(wal.offset(frame), &[0; FRAME_HEADER])?;
         out.put(wal.offset(frame) + FRAME_HEADER, first)?;

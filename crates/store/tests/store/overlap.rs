@@ -75,6 +75,22 @@ fn neither_a_reader_nor_a_crash_nor_a_power_cut_finds_a_batch_before_it_is_shown
 }
 
 #[test]
+fn no_frame_of_a_batch_that_waits_passes_for_the_page_that_an_earlier_wal_had_there() {
+    let (rng, [mut node]) = (&mut Rng::with_seed(0), fleet(T));
+    assert!(node.db.cut_wal().unwrap());
+    churn(&mut node, rng, 1);
+    let expected = contents(node.db.connection());
+    assert!(node.db.cut_wal().unwrap());
+    let small = |value: u8| {
+        node.db.begin().and_then(|()| node.db.put_meta("small", &[value])).unwrap();
+        node.db.end().unwrap()
+    };
+    let waiting = Vec::from_iter((0..20).map(small));
+    assert_eq!(contents(node.db.connection()), expected);
+    waiting.into_iter().for_each(|it| it.show().unwrap());
+}
+
+#[test]
 fn a_batch_that_is_dropped_takes_all_later_ones_with_it() {
     let (rng, [mut node]) = (&mut Rng::with_seed(0), fleet(T));
     let first = end_batch(&mut node, rng, 1);

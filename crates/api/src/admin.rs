@@ -93,6 +93,8 @@ pub struct Status {
     pub prune_point: u64,
     /// Names of the members whose silence holds the prune point back.
     pub pruning_held_by: Vec<String>,
+    /// The name of the member that leads the linearizable tables, as far as this node knows.
+    pub leader: Option<String>,
     /// Transactions known of but not yet applied.
     pub backlog: u64,
     /// Stranded transactions kept on this node.

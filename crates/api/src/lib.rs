@@ -13,7 +13,7 @@ pub use admin::*;
 pub use history::*;
 pub use lease::{LeaseReply, LeaseRequest};
 pub use meshrow_model::*;
-pub use query::{ChangeKind, QueryEvent, StreamPosition};
+pub use query::{ChangeKind, Level, QueryEvent, StreamPosition};
 pub use write::{MigrationReply, SchemaReply, WriteReply};
 
 /// Where a node listens for HTTP unless told otherwise.

@@ -1,8 +1,38 @@
 //! The lines of a query's reply.
 
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Value;
+
+/// How fresh a query's rows must be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Level {
+    /// Whatever the node holds.
+    #[default]
+    Local,
+    /// Linearizable tables show every write that was acknowledged, on any node, before the query began.
+    Linearizable,
+}
+
+impl Level {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Local => "local",
+            Self::Linearizable => "linearizable",
+        }
+    }
+}
+
+impl FromStr for Level {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let mut levels = [Self::Local, Self::Linearizable].into_iter();
+        levels.find(|level| level.name() == name).ok_or("a level is `local` or `linearizable`")
+    }
+}
 
 /// One line of the reply to a query or a subscription.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

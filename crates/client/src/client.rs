@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshrow_api::{
-    ApiError, IDEMPOTENCY_KEY_HEADER, KEY_NOT_RUN, MigrationReply, SchemaReply, Statement,
+    ApiError, IDEMPOTENCY_KEY_HEADER, KEY_NOT_RUN, Level, MigrationReply, SchemaReply, Statement,
     TEXT_BYTES_HEADER, Waited, WriteReply,
 };
 use reqwest::header::HeaderValue;
@@ -36,6 +36,7 @@ pub struct QueryOptions {
     pub after: Option<String>,
     /// In place of the node's time limit.
     pub timeout: Option<Duration>,
+    pub level: Level,
 }
 
 /// How a transaction runs.
@@ -80,6 +81,11 @@ impl QueryOptions {
     /// Options to read a write that was made on any node.
     pub fn after(token: impl Into<String>) -> Self {
         Self { after: Some(token.into()), ..Self::default() }
+    }
+
+    /// Options to read every acknowledged write to a linearizable table.
+    pub fn linearizable() -> Self {
+        Self { level: Level::Linearizable, ..Self::default() }
     }
 }
 
@@ -129,7 +135,9 @@ impl Client {
         statement: impl Into<Statement>,
         options: &QueryOptions,
     ) -> Result<Rows, Error> {
-        let settings = [("after", options.after.clone()), timeout_setting(options.timeout)];
+        let level = (options.level != Level::Local).then(|| options.level.name().to_owned());
+        let settings =
+            [("after", options.after.clone()), ("level", level), timeout_setting(options.timeout)];
         let request = self.http.post(self.url(&["queries"], &settings)).json(&statement.into());
         let (request, patience) =
             (request.header(TEXT_BYTES_HEADER, "true"), patience(options.timeout));

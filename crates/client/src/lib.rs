@@ -40,7 +40,7 @@ pub use follow::UpstreamReply;
 pub use history::{HistoryFilter, UndoOptions};
 pub use lease::Lease;
 pub use meshrow_api as api;
-pub use meshrow_api::{ApiError, Code, Params, Statement, Value, WriteReply};
+pub use meshrow_api::{ApiError, Code, Level, Params, Statement, Value, WriteReply};
 pub use progress::Progress;
 pub use rows::Rows;
 pub use subscription::{Change, Subscription, Update};

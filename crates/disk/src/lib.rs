@@ -19,6 +19,7 @@
 //! | `integrity` | Background checks of pages and rows |
 //! | `stranded` | Writes that the fleet can no longer merge |
 //! | [`follow`] | A follower's copy, and what a node sends to its followers |
+//! | `term` | The leader's and the acceptor's work for linearizable tables |
 //! | `threads` | Starting the threads, and the state that they share |
 
 mod client;
@@ -34,6 +35,7 @@ mod run;
 mod snapshot;
 mod staging;
 mod stranded;
+mod term;
 mod threads;
 mod writer;
 
@@ -50,7 +52,9 @@ use meshrow_store::{Limits, Readers};
 pub use client::fence::Fence;
 pub use client::migration::Draft;
 pub use client::replies::memory::{AWAITS_SEAL, time_of_key};
-pub use client::replies::{MAX_KEY_BYTES, REPLIES_KEPT, migration_key};
+pub use client::replies::{
+    MAX_KEY_BYTES, REPLIES_KEPT, check_length as check_key_length, migration_key,
+};
 pub use client::shown::Reading;
 pub use client::undo::UndoWriter;
 pub use client::written::{Found, Written};
@@ -126,6 +130,8 @@ pub struct Opened {
     pub origin: OriginId,
     pub fleet_state: FleetState,
     pub vote: Option<Vote>,
+    /// For [`Engine::recall_bundles`](meshrow_core::engine::Engine::recall_bundles).
+    pub bundles: Vec<Arc<meshrow_core::term::Bundle>>,
     /// What was wrong with the directory, for the operator.
     pub warning: Option<String>,
     /// If present, the engine must postpone joining. Once it has caught up, the directory is opened

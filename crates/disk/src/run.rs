@@ -44,6 +44,7 @@ pub struct Run {
     pub(crate) direct: Arc<RwLock<Option<Direct>>>,
     pub(crate) errands: mpsc::Sender<Errand>,
     pub(crate) snapshots: mpsc::Sender<snapshot::Input>,
+    pub(crate) terms: crate::term::Threads,
     pub(crate) audits: mpsc::SyncSender<audit::Input>,
 }
 
@@ -124,6 +125,7 @@ impl Run {
                 self.enqueue(|queue| queue.tasks.push_back(Box::new(task)));
                 return Some(action);
             }
+            Action::Term(task) => return self.terms.perform(task).map(Action::Term),
             Action::Left => {
                 self.enqueue(|queue| queue.tasks.push_back(Box::new(hide_file)));
                 return Some(action);
@@ -131,7 +133,6 @@ impl Run {
             Action::Send { .. }
             | Action::KeepOpen(_)
             | Action::Hindered(_)
-            | Action::Term(_)
             | Action::Confirmed { .. }
             | Action::Reached { .. }
             | Action::Decided { .. }
@@ -178,6 +179,7 @@ impl Run {
         self.is_over.store(true, Relaxed);
         meshrow_store::Alarm::wake_all();
         self.send(Errand::Stop);
+        self.terms.stop();
         self.tell_snapshots(snapshot::Input::Stop);
         let _ = self.audits.send(audit::Input::Stop);
     }

@@ -1,7 +1,7 @@
 //! `meshrow query`
 
 use anyhow::Context;
-use meshrow_client::QueryOptions;
+use meshrow_client::{Level, QueryOptions};
 
 use crate::output::{Format, Printer};
 use crate::target::{StatementFlags, Target, read_text};
@@ -15,6 +15,9 @@ pub struct Args {
     /// First wait until this node holds the write that printed this token
     #[arg(long, value_name = "TOKEN")]
     after: Option<String>,
+    /// With `linearizable`, first wait until this node holds every acknowledged write to such tables
+    #[arg(long, default_value = "local")]
+    level: Level,
     /// Also print a token for what it read, on standard error
     #[arg(long)]
     print_token: bool,
@@ -27,7 +30,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let sql = if args.sql == "-" { read_text("-".as_ref())? } else { args.sql };
-    let options = QueryOptions { after: args.after, timeout: args.flags.timeout };
+    let options =
+        QueryOptions { after: args.after, timeout: args.flags.timeout, level: args.level };
     args.target.run(async |client| {
         let mut rows = client.query_with(args.flags.bind(&sql), &options).await?;
         let out = std::io::BufWriter::new(std::io::stdout().lock());

@@ -82,6 +82,9 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
         ("traffic", format!("{received} in, {sent} out, {} rows applied", counters.rows_applied)),
         ("memory", size(counters.rss_anon_bytes)),
     ];
+    lines.extend(
+        status.leader.iter().map(|it| ("leader", format!("{it}, for linearizable tables"))),
+    );
     lines.extend(status.snapshot.iter().map(|it| ("snapshot", it.progress.clone())));
     lines.extend(status.warnings.iter().map(|it| ("warning", it.clone())));
     if status.lost_inserts > 0 {

@@ -34,7 +34,8 @@ pub(crate) struct LagMeter {
 
 impl LagMeter {
     pub fn of_writes() -> Self {
-        Self::new(|txn| txn.control().is_none())
+        // A bundle's stamp is from before the voters saved it.
+        Self::new(|txn| txn.control().is_none() && txn.sealed_by_bundle().is_none())
     }
 
     /// Reports travel as writes do, so they show the lag from peers that write nothing.

@@ -115,6 +115,16 @@ fn note(before: &FleetState, decree: u64, what: &Decree) {
         Decree::Ticket { revokes_others, .. } => {
             tracing::info!(target: TARGET, decree, revokes_others, "issued a ticket");
         }
+        Decree::Term(handover) => {
+            if handover.is_census {
+                let (term, slot) = (handover.closes.to_string(), handover.end);
+                let message = "linearizable writes after this slot may be lost";
+                tracing::warn!(target: TARGET, decree, term, slot, "{message}");
+            }
+            if !handover.acceptors.is_empty() {
+                of_member(&handover.leader.member, "a member leads the linearizable tables");
+            }
+        }
         _ if what.schema_change().is_some() => {
             tracing::info!(target: TARGET, decree, "changed the schema");
         }

@@ -62,6 +62,14 @@ pub(crate) struct Prepared {
     pub made_for: Arc<meshrow_store::Schema>,
 }
 
+impl Prepared {
+    /// Whether it may read or write a linearizable table.
+    pub fn uses_linearizable(&self) -> bool {
+        let routing = self.made_for.routing();
+        self.reads.iter().chain(&self.writes).any(|table| routing.is_linearizable(table))
+    }
+}
+
 /// One statement, and what its meaning depends on.
 #[derive(Clone, Copy)]
 pub(crate) struct Request<'a> {

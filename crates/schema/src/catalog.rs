@@ -110,7 +110,7 @@ pub struct KeyPart {
     pub descending: bool,
 }
 
-/// A secondary index. It is never unique.
+/// A secondary index. Only a linearizable table's can be [unique](Self::is_unique).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Index {
     pub name: String,

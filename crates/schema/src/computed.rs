@@ -35,6 +35,10 @@ pub(crate) fn run_step(
     if let Some(table) = step.before.as_ref().filter(|_| step.redefines()) {
         return set_stored_sql(conn, table, &step.sql);
     }
+    // Its table is new, and so empty.
+    if let Some(plain) = crate::linearizable::stored(&step.sql) {
+        return Ok(conn.execute_batch(&plain)?);
+    }
     let (tokens, widened) = (tokenize(&step.sql), step.table_if("ADD"));
     let is_index = starts_with(&tokens, &["CREATE", "INDEX"]);
     if let Some(unbuilt) = unbuilt {

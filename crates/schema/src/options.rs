@@ -66,6 +66,12 @@ fn has_mark(tokens: Tokens) -> bool {
     tokens.windows(2).any(|pair| pair[0].is("CONSTRAINT") && is_option(pair[1].unquoted()))
 }
 
+/// Whether a `CREATE TABLE` statement in its stored form makes a linearizable table.
+pub(crate) fn says_linearizable(tokens: Tokens) -> bool {
+    let is_named = |name: String| name.eq_ignore_ascii_case(LINEARIZABLE);
+    tokens.windows(2).any(|pair| pair[0].is("CONSTRAINT") && is_named(pair[1].unquoted()))
+}
+
 /// Refuses a column that is added with an option's name on a constraint.
 pub(crate) fn check_added(definition: Tokens) -> Result<(), Error> {
     if has_mark(definition) {
@@ -128,6 +134,9 @@ pub(crate) fn check_stored(table: &Table) -> Result<(), Error> {
         } else if named.next().is_some() {
             refuse!("a table can have only one lease and one deadline");
         }
+    }
+    if table.is_linearizable() && table.lease_column().or(table.deadline_column()).is_some() {
+        refuse!("a linearizable table cannot have a lease or a deadline");
     }
     Ok(())
 }

@@ -17,6 +17,7 @@
 //!   votes in doubt, whether its last run stopped cleanly, and whether it was behind its mark;
 //!   whether its runs are proven, unproven or from a known image; then a CRC-32. Earlier releases
 //!   wrote only the id and the vote.
+//! - `bundles`: What a voter has accepted of linearizable writes. See `term::acceptor`.
 //! - `undecided`: For each of this node's migrations whose outcome it has yet to learn, the number
 //!   of the schema that it changes, in postcard, then a CRC-32. A file that fails that check stands
 //!   for one on any schema.

@@ -125,6 +125,11 @@ impl Replay {
             if !matches!(db.catalog().fit(effect.table, effect.columns()), Fit::Whole(_)) {
                 return Ok(Some(JUST_DROPPED.into()));
             }
+            if let Some(it) =
+                db.catalog().table_by_id(effect.table).filter(|it| it.is_linearizable())
+            {
+                return Ok(Some(meshrow_store::only_the_leader_writes(&it.name).error));
+            }
         }
         let of_rivals = match &self.rivals {
             Some(rivals) => {

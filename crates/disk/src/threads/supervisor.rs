@@ -17,7 +17,7 @@ use crate::threads::server;
 use crate::threads::shared::Shared;
 use crate::writer::Writer;
 use crate::writer::queue::{Queue, Status};
-use crate::{Directory, Error, Notice, Opened, Run, random_id, stranded};
+use crate::{Directory, Error, Notice, Opened, Run, random_id, stranded, term};
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_secs(2);
@@ -136,6 +136,8 @@ fn serve(
     let assurance = shared.shown.mark.lock().begin(dir, member, origin, &replica.fleet_state);
     let ((errands, for_server), (snapshots, for_snapshots)) = (mpsc::channel(), mpsc::channel());
     let (audits, for_audit) = mpsc::sync_channel(audit::BACKLOG);
+    let (terms, (for_acceptor, for_leader)) = term::Threads::new();
+    let bundles = term::acceptor::load(dir, &replica.fleet_state)?;
     let (is_over, direct) = Default::default();
     let run = Run {
         shared: shared.clone(),
@@ -146,6 +148,7 @@ fn serve(
         direct,
         errands,
         snapshots,
+        terms,
         audits,
     };
     let (log, fleet_state) = (replica.log.reader().clone(), replica.fleet_state.clone());
@@ -154,7 +157,7 @@ fn serve(
     *shared.log.lock() = Some(log.clone());
     stranded::infer_basis(dir, &replica);
     let is_unchecked = replica.db.is_unchecked();
-    let mut writer = Writer::new(dir, shared, member, origin, replica, &run.assurance);
+    let mut writer = Writer::new(dir, shared, member, origin, replica, &run);
     writer.publish_state();
     stranded::count(dir, shared);
 
@@ -165,6 +168,11 @@ fn serve(
             named("log-server").spawn_scoped(scope, || server::run(&context, for_server))?;
             named("snapshots").spawn_scoped(scope, || snapshot::run(&context, for_snapshots))?;
             named("audit").spawn_scoped(scope, || audit::run(&run, for_audit))?;
+            let (kept, for_terms) = (bundles.clone(), &run);
+            let accept = move || term::acceptor::run(dir, for_terms, kept, &for_acceptor);
+            named("acceptor").spawn_scoped(scope, accept)?;
+            named("leader")
+                .spawn_scoped(scope, move || term::leader::run(&for_terms.link(), &for_leader))?;
             let mut queue = shared.queue.lock();
             queue.close(Status::Running(origin));
             queue.failure = None;
@@ -180,6 +188,7 @@ fn serve(
                 origin,
                 fleet_state,
                 vote,
+                bundles,
                 warning,
                 rebuilding,
             };

@@ -16,7 +16,6 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::author::Author;
 use meshrow_core::ids::{MemberId, Micros, OriginId};
-use meshrow_core::replica::mark::Assurance;
 use meshrow_core::threshold::{Path, Threshold};
 use parking_lot::MutexGuard;
 
@@ -93,10 +92,12 @@ impl<'a> Writer<'a> {
         member: MemberId,
         origin: OriginId,
         replica: Replica,
-        assurance: &Assurance,
+        run: &crate::Run,
     ) -> Self {
+        let assurance = &run.assurance;
         shared.stats.lock().stuck = None;
         let author = Author::new(origin).after(assurance.whole_run(&replica.fleet_state));
+        let author = author.following(run.terms.has_claimed.clone());
         let is_latest =
             assurance.covers(&replica.fleet_state) || shared.shown.mark.lock().is_latest;
         Self {

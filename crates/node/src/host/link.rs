@@ -7,6 +7,7 @@ use meshrow_core::consensus::Refusal;
 use meshrow_core::control::Decree;
 use meshrow_core::engine::{Channel, Event, Goal, HandedOver, Lane, Reached};
 use meshrow_core::ids::{Address, MemberId, Micros, TxnId};
+use meshrow_core::term;
 use meshrow_core::token::{Position, Token};
 use meshrow_core::txn::Txn;
 use meshrow_disk::Notice;
@@ -86,6 +87,15 @@ impl Link {
         self.ask(move |running, reply| {
             let request = running.reaching.add(reply);
             running.handle(Event::Await { request, goal, timeout });
+        })
+        .await
+    }
+
+    /// Sends a request to the leader of the linearizable tables.
+    pub async fn claim(&self, request: term::Request) -> Option<term::Answer> {
+        self.ask(move |running, reply| {
+            let ticket = running.claiming.add(reply);
+            running.handle(Event::Term(term::Input::Submit(ticket, request)));
         })
         .await
     }

@@ -14,6 +14,7 @@ use meshrow_core::engine::{
     answer_roll_call, refuse_repeat,
 };
 use meshrow_core::ids::{Address, FleetId, MILLI, MemberId, Micros, NodeKey, SECOND};
+use meshrow_core::term::Task;
 use meshrow_core::wire::Envelope;
 use meshrow_disk::{Notice, Opened};
 use meshrow_net::shaping::FineTimer;
@@ -255,6 +256,7 @@ impl Host {
             origin,
             fleet_state,
             vote,
+            bundles,
             warning,
             new_member,
             rebuilding,
@@ -294,6 +296,7 @@ impl Host {
             seed: fastrand::u64(..),
         };
         let mut engine = Engine::new(boot, self.clock.now());
+        engine.recall_bundles(bundles);
         engine.recall_dead(self.node.saved_deaths());
         let saved = SavedDoubt::read(&self.node.config().dir);
         engine.recall_doubt(self.clock.steady(), saved.doubt);
@@ -391,6 +394,9 @@ impl Host {
                 }
                 Some(Action::Reached { request, reached }) => {
                     running.reaching.answer(request, reached)
+                }
+                Some(Action::Term(Task::Answer(ticket, answer))) => {
+                    running.claiming.answer(ticket, answer)
                 }
                 Some(Action::Decided { request, result }) => {
                     running.deciding.answer(request, result)

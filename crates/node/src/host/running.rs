@@ -44,6 +44,7 @@ pub(crate) struct Running {
     next_sweep: Micros,
     pub(super) confirming: Waiting<(bool, usize)>,
     pub(super) reaching: Waiting<Reached>,
+    pub(super) claiming: Waiting<meshrow_core::term::Answer>,
     pub(super) has_been_ready: bool,
     /// What the gate and the disk were last told of this member's notice to leave.
     pub(super) has_given_notice: Option<bool>,
@@ -80,6 +81,7 @@ impl Running {
             next_sweep: 0,
             confirming: Waiting::new(),
             reaching: Waiting::new(),
+            claiming: Waiting::new(),
             has_been_ready: false,
             has_given_notice: None,
             is_first_run: false,

@@ -11,7 +11,7 @@ use axum::{Extension, Router};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use meshrow_api::{
-    ApiError, Code, IDEMPOTENCY_KEY_HEADER, SchemaReply, Statement, TEXT_BYTES_HEADER,
+    ApiError, Code, IDEMPOTENCY_KEY_HEADER, Level, SchemaReply, Statement, TEXT_BYTES_HEADER,
 };
 use tokio_util::io::ReaderStream;
 
@@ -172,21 +172,32 @@ async fn query(State(app): State<App>, Extension(caller): Who, request: Request)
 /// All that a query's request says besides its statement.
 pub(super) struct Asking {
     options: ReadOptions,
+    is_linearizable: bool,
     wants_token: bool,
     wants_text_bytes: bool,
 }
 
 impl Asking {
     pub fn new(caller: Caller, uri: &Uri, headers: &HeaderMap) -> Result<Self, ApiError> {
-        let params = Params::of(uri, &["after", "timeout", "token"])?;
+        let params = Params::of(uri, &["after", "timeout", "token", "level"])?;
         let wants_token = params.flag("token")?.unwrap_or(true);
         let (after, timeout) = (params.after()?, params.timeout()?);
         let options = ReadOptions { caller, after, timeout, time: None };
-        Ok(Self { options, wants_token, wants_text_bytes: headers.contains_key(TEXT_BYTES_HEADER) })
+        let level = params.get("level", "local or linearizable", |it| it.parse::<Level>().ok())?;
+        let is_linearizable = level == Some(Level::Linearizable);
+        Ok(Self {
+            options,
+            is_linearizable,
+            wants_token,
+            wants_text_bytes: headers.contains_key(TEXT_BYTES_HEADER),
+        })
     }
 
     pub async fn answer(&self, node: &Node, statement: Statement) -> Result<Bytes, ApiError> {
         node.wait_for(&self.options.after, self.options.timeout).await?;
+        if self.is_linearizable {
+            Box::pin(node.await_claims()).await?;
+        }
         let reading = node.begin_reading();
         let new_sink = |spool| Lines::new(spool).with_text_bytes(self.wants_text_bytes);
         let lines = node.query(statement, None, &self.options, new_sink).await?;

@@ -60,6 +60,15 @@ pub(super) fn of_voters(fleet_state: &FleetState, status: &Status, limits: Limit
     [stuck, at_risk, doubted].into_iter().flatten().collect()
 }
 
+pub(super) fn leader(fleet_state: &FleetState) -> Option<String> {
+    Some(fleet_state.member(fleet_state.term()?.leader.member)?.member_info.name.clone())
+}
+
+pub(super) fn of_term(fleet_state: &FleetState) -> Option<String> {
+    let warning = "linearizable tables refuse writes until every member has said how much of them it holds, since a majority of their voters is gone; bring back or retire any member that is down. Their latest writes may be lost";
+    fleet_state.is_term_broken().then(|| warning.to_owned())
+}
+
 /// The suspended members that the fleet will not retire by itself.
 pub(super) fn of_silent(fleet_state: &FleetState) -> Option<String> {
     let is_kept = |id: &MemberId| !fleet_state.is_replaced(*id) && fleet_state.needs_word_on(*id);

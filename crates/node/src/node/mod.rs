@@ -15,6 +15,7 @@ mod handover;
 mod history;
 mod leases;
 mod leaving;
+mod linearizable;
 mod live;
 mod member_warnings;
 mod members_table;
@@ -102,6 +103,7 @@ struct Shared {
     reads: read::Reads,
     writes: acknowledge::Writes,
     waits: wait::Waits,
+    claims: linearizable::Waiting,
     /// This node proposes one decree at a time, so that its own do not race each other.
     proposing: tokio::sync::Mutex<()>,
     /// The latest proposal's refusal, if it found no majority.
@@ -159,6 +161,7 @@ impl Node {
             reads: read::Reads::default(),
             writes: acknowledge::Writes::default(),
             waits: wait::Waits::default(),
+            claims: linearizable::Waiting::default(),
             proposing: tokio::sync::Mutex::default(),
             no_majority: parking_lot::Mutex::default(),
             backing_up: Arc::default(),

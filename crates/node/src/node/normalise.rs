@@ -28,21 +28,24 @@ impl Node {
         unblock(move || caller.visible(&readers.schema()?)).await
     }
 
+    /// Like [`schema`](Self::schema), and quick unless that has changed.
+    pub(super) async fn latest_schema(&self) -> Result<Arc<Schema>, ApiError> {
+        let number = self.schema_number();
+        let known = self.0.normaliser.0.read().clone().filter(|(loaded, _)| *loaded == number);
+        if let Some((_, schema)) = known {
+            return Ok(schema);
+        }
+        let schema = Box::pin(self.schema()).await?;
+        *self.0.normaliser.0.write() = Some((number, schema.clone()));
+        Ok(schema)
+    }
+
     pub(super) async fn normalise(
         &self,
         given: Vec<Statement>,
         caller: &Caller,
     ) -> Result<Statements, ApiError> {
-        let number = self.schema_number();
-        let known = self.0.normaliser.0.read().clone().filter(|(loaded, _)| *loaded == number);
-        let schema = match known {
-            Some((_, schema)) => schema,
-            None => {
-                let schema = Box::pin(self.schema()).await?;
-                *self.0.normaliser.0.write() = Some((number, schema.clone()));
-                schema
-            }
-        };
+        let schema = self.latest_schema().await?;
         let bytes: usize = given.iter().map(|statement| statement.sql.len()).sum();
         let is_slow = bytes > INLINE_SQL_BYTES || is_large(given.iter().map(Statement::size));
         aside_if(is_slow, || Statements::new(given, schema, caller.clone()))

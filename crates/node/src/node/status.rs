@@ -161,6 +161,7 @@ fn fleet_status(running: &Running, region: String, limits: Limits) -> Status {
         running.clock_warnings(),
         member_warnings::of_voters(fleet_state, &status, limits),
         Vec::from_iter(member_warnings::of_silent(fleet_state)),
+        Vec::from_iter(member_warnings::of_term(fleet_state)),
         of_old_disks,
         fork_warning(running),
         Vec::from_iter(running.engine.needs_operator().then(|| OLD_VOTES.to_owned())),
@@ -190,6 +191,7 @@ fn fleet_status(running: &Running, region: String, limits: Limits) -> Status {
     Status {
         warnings,
         old_disk_warnings,
+        leader: member_warnings::leader(fleet_state),
         has_forked: running.engine.other_side().next().is_some(),
         fleet: fleet_state.fleet().to_string(),
         member: running.member.to_string(),

@@ -64,6 +64,9 @@ impl Node {
             self.await_time(made).await;
         }
         let statements = self.normalise(statements, &options.caller).await?;
+        if let Some(schema) = statements.for_leader() {
+            return Box::pin(self.write_by_leader(statements, &schema, options)).await;
+        }
         let submit = |run_time| {
             aside_if(slow, || {
                 self.0.disk.write_within(statements, key, run_time, options.after.clone())
@@ -119,6 +122,9 @@ impl Node {
         cancel: &mut Cancel<'_>,
     ) -> Result<WriteReply, ApiError> {
         options.caller.check_rate()?;
+        if let Some(reply) = self.commit_by_leader(&script, options, cancel).await? {
+            return Ok(reply);
+        }
         self.save(options, cancel, |run_time| {
             self.0.disk.run_script(script, run_time, options.after.clone())
         })

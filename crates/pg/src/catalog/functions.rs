@@ -309,7 +309,7 @@ impl Context {
             .map(|it| format!("{}{}", it.sql, if it.descends { " DESC" } else { "" }));
         Some(format!(
             "CREATE {}INDEX {} ON {}{} USING btree ({}){}",
-            if index.is_key { "UNIQUE " } else { "" },
+            if index.is_unique { "UNIQUE " } else { "" },
             quote_if_needed(&relation.name),
             if is_true(given, 2) && self.sees_public() { "" } else { "public." },
             quote_if_needed(&self.inspect().objects().relation(index.table)?.name),

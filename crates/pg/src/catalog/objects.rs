@@ -41,6 +41,7 @@ pub(super) enum RelationKind {
 pub(super) struct Index {
     pub table: i64,
     pub is_key: bool,
+    pub is_unique: bool,
     pub terms: Vec<IndexTerm>,
     pub condition: Option<String>,
 }
@@ -136,7 +137,7 @@ impl Objects {
         let definition =
             format!("PRIMARY KEY ({})", Vec::from_iter(terms.iter().map(|it| &*it.sql)).join(", "));
         let columns = terms.iter().map(|it| it.column).collect();
-        let key = Index { table: oid, is_key: true, terms, condition: None };
+        let key = Index { table: oid, is_key: true, is_unique: true, terms, condition: None };
         let (index, own) =
             (Some(self.add_index(&name, key, table, &described)), self.new_oid((oid, &name)));
         self.constraints.push(Constraint {
@@ -213,7 +214,9 @@ impl Index {
             }
         };
         let terms = items(&tokens[open + 1..close]).into_iter().map(term).collect();
-        Self { table: oid, is_key: false, terms, condition: tokens.get(close + 2..).map(render) }
+        let is_unique = tokens.get(1).is_some_and(|it| it.is("UNIQUE"));
+        let condition = tokens.get(close + 2..).map(render);
+        Self { table: oid, is_key: false, is_unique, terms, condition }
     }
 }
 

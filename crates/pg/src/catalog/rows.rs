@@ -149,7 +149,7 @@ fn index(into: &Target, relation: &Relation, it: &Index) -> Result<()> {
     let collations = relation.columns.iter().map(type_of).map(types::collation);
     insert!(
         into, indexrelid: relation.oid, indrelid: it.table, indnatts: count, indnkeyatts: count,
-        indisunique: it.is_key, indisprimary: it.is_key, indpred: it.condition,
+        indisunique: it.is_unique, indisprimary: it.is_key, indpred: it.condition,
         indkey: joined(terms().map(|it| it.column), " "), indcollation: joined(collations, " "),
         indclass: joined(relation.columns.iter().map(|it| types::operator_class(it.described.oid).0), " "),
         indoption: joined(terms().map(|it| if it.descends { 3 } else { 0 }), " "),

@@ -338,7 +338,9 @@ impl<'t> Exported<'t> {
         };
         fits_index(self.read_by(inside)).then_some(())?;
         let parts = format!("({terms}){condition}");
-        let create = format!("CREATE INDEX {} ON {} {parts};", quote(name), self.full_name());
+        let unique = if index.is_unique() { "UNIQUE " } else { "" };
+        let create =
+            format!("CREATE {unique}INDEX {} ON {} {parts};", quote(name), self.full_name());
         let loss = format!("index {} is left out", index.name);
         let may_fail = trials::may_fail(&parts);
         notes.extend(may_fail.then(|| trials::foretold(&loss)));

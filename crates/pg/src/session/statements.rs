@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
-use meshrow_api::{ApiError, Code, Params, Statement, StatementResult, Value};
+use meshrow_api::{ApiError, Code, Level, Params, Statement, StatementResult, Value};
 use meshrow_node::{ReadOptions, Role};
 use meshrow_store::{Line, Pin, Seen};
 use tokio::time::Instant;
@@ -52,6 +52,12 @@ impl Session {
         values: Vec<Value>,
         layout: Layout,
     ) -> Result<Outcome> {
+        if self.settings.level == Level::Linearizable
+            || self.transaction.is_some()
+            || prepared.locking
+        {
+            self.await_claims(prepared).await?;
+        }
         if let Some(transaction) = &mut self.transaction {
             transaction.has_looked = true;
             let check = transaction.check_for(prepared);
@@ -78,6 +84,14 @@ impl Session {
             writer,
         );
         Ok(Outcome { rows: self.link.attend(pin!(query)).await?.finish()?, tag: Tag::Select })
+    }
+
+    /// Brings the node's linearizable tables up to date, if the statement uses any.
+    async fn await_claims(&mut self, prepared: &Prepared) -> Result<()> {
+        if !prepared.uses_linearizable() {
+            return Ok(());
+        }
+        Box::pin(self.link.attend(self.server.node.await_claims())).await
     }
 
     async fn read_own_changes(
@@ -195,6 +209,7 @@ impl Session {
         if self.commits(last) {
             return Ok(self.commit(vec![line]).await?.pop().unwrap_or_default());
         }
+        self.await_claims(prepared).await?;
         let before = self.server.node.committed_time();
         match Box::pin(self.rehearse(Some(&line))).await? {
             Ok((result, seen)) => {
@@ -216,6 +231,7 @@ impl Session {
         line: Arc<Line>,
         layout: Layout,
     ) -> Result<Outcome> {
+        self.await_claims(prepared).await?;
         let (trial, _) = self.rehearse(Some(&line)).await??;
         self.outcome(prepared, &trial, layout.clone())?;
         let result = self.commit(vec![line]).await?.pop().unwrap_or_default();

@@ -230,6 +230,7 @@ impl Transaction {
     /// locked, so clients rely on what they read back from it.
     pub fn check_for(&self, read: &Prepared) -> Option<Check> {
         let always = self.isolation.is_serializable()
+            || read.uses_linearizable()
             || read.reads.iter().any(|table| self.traces.computed.contains(table));
         if always { Some(Check::Always) } else { self.locks.held.check() }
     }

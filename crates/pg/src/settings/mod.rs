@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use meshrow_api::Level;
 use meshrow_core::token::Token;
 use meshrow_node::{Config, Node, WriteOptions};
 use meshrow_values::Zone;
@@ -143,6 +144,7 @@ pub(crate) struct Settings {
     strict: Option<bool>,
     node_is_strict: bool,
     other_region: bool,
+    pub level: Level,
     /// Writes that the session has waited for.
     pub after: Vec<Token>,
     /// Earlier values of that, which no write of the session has followed yet.
@@ -255,8 +257,8 @@ impl Settings {
     /// The rows of `pg_settings`, where a duration is a number of milliseconds.
     pub fn listed(&self) -> impl Iterator<Item = (&'static str, String)> {
         let own = "default_transaction_isolation default_transaction_read_only statement_timeout \
-            idle_in_transaction_session_timeout meshrow.after meshrow.dialect meshrow.other_region \
-            meshrow.strict";
+            idle_in_transaction_session_timeout meshrow.after meshrow.dialect meshrow.level \
+            meshrow.other_region meshrow.strict";
         let names = FIXED.iter().chain(INERT).map(|(name, _)| *name).chain(own.split(' '));
         names.filter_map(|name| {
             let shown = self.get(name).ok()?;
@@ -270,6 +272,7 @@ impl Settings {
         Ok(match name.to_ascii_lowercase().as_str() {
             "meshrow.strict" => on(self.strict.unwrap_or(self.node_is_strict)),
             "meshrow.dialect" => format!("{:?}", self.reading.dialect).to_ascii_lowercase(),
+            "meshrow.level" => self.level.name().to_owned(),
             "meshrow.other_region" => on(self.other_region),
             "meshrow.after" => {
                 self.after.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
@@ -328,6 +331,7 @@ impl Settings {
                 Arc::make_mut(&mut self.inert).insert("TimeZone", shown);
             }
             "meshrow.strict" => self.strict = Some(flag()?),
+            "meshrow.level" => self.level = lower.parse().map_err(|_| invalid())?,
             "meshrow.other_region" => self.other_region = flag()?,
             "meshrow.after" => {
                 let tokens = value.split(',').map(str::trim).filter(|token| !token.is_empty());

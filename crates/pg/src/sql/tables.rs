@@ -495,8 +495,10 @@ impl<'t> Reader<'t> {
                 fail!(SYNTAX, "{} conflicts with an earlier clause of its column", word.text);
             }
             seen.push(word);
-            if word.is_any(&["UNIQUE", "REFERENCES", "FOREIGN", "AUTOINCREMENT"]) {
+            if word.is_any(&["REFERENCES", "FOREIGN", "AUTOINCREMENT"]) {
                 break;
+            } else if eat(rest, &["UNIQUE"]) {
+                column.is_none().then(|| group(rest)).transpose()?;
             } else if eat(rest, &["CONSTRAINT"]) {
                 name(rest)?;
             } else if eat(rest, &["CHECK"]) {

@@ -1,6 +1,7 @@
 //! Turns DDL into a [`Change`] by rehearsing it on an empty copy of the schema.
 
 pub(crate) mod columns;
+mod linearizable;
 mod mortal;
 mod preview;
 mod readers;
@@ -145,7 +146,9 @@ impl Draft {
             refuse!("U+{:04X} is no space to SQLite. Use an ordinary one", u32::from(space));
         }
         let mut cursor = Cursor { rest: tokens };
-        if cursor.eat(&["CREATE"]) {
+        if cursor.eat(&["CREATE", "UNIQUE", "INDEX"]) {
+            self.create_unique(tokens, cursor, exempt)
+        } else if cursor.eat(&["CREATE"]) {
             self.create(source, tokens, cursor, exempt)
         } else if cursor.eat(&["ALTER", "TABLE"]) {
             self.alter_table(tokens, cursor, exempt)
@@ -193,6 +196,9 @@ impl Draft {
         }
         if if_absent && self.conn.prepare(exists)?.exists([&name])? {
             return Ok(self.conn.execute(&render(tokens), []).map(drop)?);
+        }
+        if self.create_for_linearizable(&name, tokens, exempt)? {
+            return Ok(());
         }
         let sql = || if kind == "VIEW" { View::rendered(source, tokens) } else { render(tokens) };
         match kind {
@@ -455,6 +461,7 @@ impl Draft {
     }
 
     fn finish(mut self) -> Result<(Change, Catalog), Error> {
+        self.finish_linearizable_tables()?;
         self.finish_mortal_tables()?;
         self.finish_views()?;
         self.note_doubts()?;
@@ -475,7 +482,6 @@ fn without_rowid(table: &TableSyntax) -> &'static str {
 
 fn cannot_create(what: Tokens) -> &'static str {
     match what.first().map(|word| word.text.to_ascii_uppercase()).as_deref() {
-        Some("UNIQUE") => rules::NO_UNIQUE,
         Some("TEMP" | "TEMPORARY") => {
             "temporary objects belong to one connection and cannot replicate. Use an ordinary \
              table, or a WITH clause"

@@ -9,7 +9,7 @@ use meshrow_core::rows::{EffectReader, Op};
 use meshrow_model::Code;
 
 use super::Database;
-use crate::{Error, Local, Result, Workspace};
+use crate::{Error, Keys, Lives, Local, Result, Workspace};
 
 impl Database {
     /// Moves a workspace that [stands by](Workspace::stand_by) to the last commit, whose fleet
@@ -69,6 +69,18 @@ impl Database {
             self.replica.record(None, local.view.as_mut(), stamp, &local.rows, &self.dir);
         self.rollback()?;
         Ok(recorded?.rows)
+    }
+
+    /// What is remembered of these keys' inserts and deletes. Call it between batches.
+    pub fn lives(&mut self, keys: &Keys) -> Result<Lives> {
+        let versions = &mut self.replica.versions;
+        let life = |key: &Vec<u8>| {
+            Ok(versions.get(key, HlcTimestamp::default(), Op::Insert)?.unwrap_or_default().life)
+        };
+        Ok(Lives {
+            of_keys: keys.0.iter().map(life).collect::<Result<_>>()?,
+            pruned: self.pruned(),
+        })
     }
 
     /// Sets whether this node's inserts and deletes say which delete of their key it knew of, as

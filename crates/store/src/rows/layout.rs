@@ -22,6 +22,7 @@ pub(crate) struct Layout {
     /// A lower id that is not among `columns` is a dropped column's.
     next_column_id: ColumnId,
     pub has_generated: bool,
+    pub is_linearizable: bool,
     pub max_value_bytes: u64,
     pub key: Vec<KeyPart>,
     /// See [`pitfalls::guard`].
@@ -113,6 +114,7 @@ impl Layout {
             columns,
             next_column_id: table.next_column_id,
             has_generated,
+            is_linearizable: table.is_linearizable(),
             max_value_bytes: max_value_bytes(table),
             key: Vec::new(),
             guard: pitfalls::guard(table),

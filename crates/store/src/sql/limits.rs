@@ -37,6 +37,8 @@ pub struct Limits {
     pub before_bytes: usize,
     /// The memory that its `RETURNING` and `SELECT` rows take.
     pub result_bytes: usize,
+    /// Whether it may change linearizable tables, as the leader and rehearsals may.
+    pub is_linearizable: bool,
 }
 
 impl Limits {
@@ -64,6 +66,7 @@ impl Default for Limits {
             bytes: 256 << 20,
             before_bytes: 512 << 20,
             result_bytes: 64 << 20,
+            is_linearizable: false,
         }
     }
 }

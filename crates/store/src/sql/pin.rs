@@ -22,7 +22,7 @@ thread_local! {
 }
 
 /// What a statement finds when it asks for the time or for random numbers.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Pin {
     time: SystemTime,
     seed: [u8; 32],

@@ -16,7 +16,7 @@ use meshrow_schema::{Catalog, Column, Normaliser, ReleasedSpelling, Table, View}
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::sql::numbering;
-use crate::{Caller, budget};
+use crate::{Caller, Routing, budget};
 
 /// The memory for reading one byte of a statement, at worst.
 const MEMORY_FOR_BYTE: usize = 40;
@@ -36,6 +36,7 @@ pub struct Schema {
     spells_out_columns: bool,
     hash: OnceLock<u128>,
     normaliser: OnceLock<Normaliser>,
+    routing: OnceLock<Routing>,
 }
 
 impl std::fmt::Debug for Schema {
@@ -80,6 +81,10 @@ impl Schema {
 
     pub fn normaliser(&self) -> &Normaliser {
         self.normaliser.get_or_init(|| Normaliser::new(&self.catalog))
+    }
+
+    pub fn routing(&self) -> &Routing {
+        self.routing.get_or_init(|| Routing::new(&self.catalog))
     }
 
     pub(crate) fn hash(&self) -> u128 {
@@ -288,6 +293,17 @@ impl Statements {
         &self.given
     }
 
+    pub(crate) fn into_given(self) -> Vec<Statement> {
+        self.given
+    }
+
+    /// The schema that they were converted for, if by that they must go to the leader of the linearizable tables.
+    pub fn for_leader(&self) -> Option<Arc<Schema>> {
+        let (schema, _) = self.converted.as_ref()?;
+        let routing = Some(schema.routing()).filter(|it| it.has_any())?;
+        self.given.iter().any(|it| routing.writes(&it.sql)).then(|| schema.clone())
+    }
+
     /// As the previous release spelled them for the hash of an idempotency key.
     pub fn as_released(&self, catalog: &Catalog) -> Result<Vec<Statement>, ApiError> {
         let longest = self.given.iter().map(|it| it.sql.len()).max().unwrap_or(0);
@@ -308,6 +324,8 @@ impl Statements {
             Some((made_for, changed)) if **made_for == *schema => {
                 Ok(Cow::Borrowed(changed[at].as_ref().unwrap_or(&self.given[at])))
             }
+            // It would have gone to the leader. Here it could find no row, and so pass the capture.
+            _ if schema.routing().writes(&self.given[at].sql) => Err(changed()),
             _ => schema.fit(&self.given[at], None, &self.caller),
         }
     }

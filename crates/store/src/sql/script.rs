@@ -71,7 +71,7 @@ pub enum Step {
 }
 
 /// A hash of a statement's result, and of which rows it changed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Seen {
     hash: u128,
     /// How many row changes the hash covers.

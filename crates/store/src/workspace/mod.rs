@@ -13,6 +13,7 @@ pub(crate) mod passing;
 mod places;
 pub(crate) mod queried;
 mod rehearsal;
+pub(crate) mod sequencer;
 mod snapshot;
 mod sorted;
 mod view;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use meshrow_core::fleet_state::FleetState;
+use meshrow_core::rows::TableId;
 use meshrow_model::StatementResult;
 use meshrow_schema::{Catalog, Change};
 use rusqlite::Connection;
@@ -178,6 +180,16 @@ impl Workspace {
 
     pub(crate) fn layouts(&self) -> &[Arc<Layout>] {
         &self.layouts
+    }
+
+    fn layout(&self, table: TableId) -> Option<&Arc<Layout>> {
+        self.layouts.binary_search_by_key(&table, |it| it.id).ok().map(|at| &self.layouts[at])
+    }
+
+    /// It lasts until the workspace moves to another commit.
+    fn enforce_unique(&self) -> Result<()> {
+        let enforced = meshrow_schema::enforce_unique(&self.conn, self.tables.catalog());
+        enforced.map_err(|error| Error::from(error).blame_storage())
     }
 
     /// Keeps all that `run` does, or after an error nothing.

@@ -66,6 +66,8 @@ pub struct Rehearsal {
     row_count: u64,
     spent: Duration,
     seat: Option<Arc<()>>,
+    /// It has written a linearizable table, so the unique indexes are in force.
+    is_unique: bool,
 }
 
 /// Copies rows from the file to a workspace.
@@ -142,7 +144,13 @@ impl Rehearsals {
             row_count: 0,
             spent,
             seat: None,
+            is_unique: false,
         };
+        for step in steps {
+            if let Step::Line(line, _) = step {
+                rehearsal.enforce_unique_for(line)?;
+            }
+        }
         if !steps.is_empty() {
             rehearsal.attempt(deadline, cancel, |runner| runner.repeat(steps))?;
         }
@@ -173,6 +181,7 @@ impl Rehearsal {
         deadline: Instant,
         cancel: &Arc<AtomicBool>,
     ) -> Result<(StatementResult, Seen)> {
+        self.enforce_unique_for(line)?;
         let (mut outcome, began) = (None, cpu_time());
         let run = |runner: &mut Runner| runner.line(line).map(|it| outcome = Some(it));
         let local = self.attempt(deadline, cancel, run)?;
@@ -225,12 +234,23 @@ impl Rehearsal {
         let bytes: usize = commits.iter().flat_map(|it| &it.effects).map(|it| it.len()).sum();
         let worthwhile = commits.iter().all(|commit| !commit.schema && !commit.anything)
             && TIME_TO_FOLLOW.mul_f64(bytes as f64) <= self.spent
+            // Copying rows one by one could break a unique index.
+            && (bytes == 0 || !self.is_unique)
             // With a schema of its own, its tables may not be the file's.
             && (bytes == 0 || workspace.schema.is_some());
         let followed = worthwhile && copier.copy(&commits, workspace, &self.changed)?;
         copier.file.prepare_cached("ROLLBACK")?.execute([])?;
         self.followed.extend(commits.iter().filter(|_| followed).flat_map(|it| it.tables()));
         Ok(followed.then_some(self))
+    }
+
+    fn enforce_unique_for(&mut self, line: &Line) -> Result<()> {
+        let workspace = self.workspace.as_ref().expect("a rehearsal has its workspace");
+        if !self.is_unique && workspace.tables.routing().writes(&line.statement.sql) {
+            workspace.enforce_unique()?;
+            self.is_unique = true;
+        }
+        Ok(())
     }
 
     fn attempt(
@@ -243,7 +263,10 @@ impl Rehearsal {
         let (started, limits) = (Instant::now(), self.pool.limits);
         let run_time = limits.run_time.min(deadline.saturating_duration_since(started));
         let run = |runner: &mut Runner| run(runner).map(|()| Vec::new());
-        let local = workspace.attempt(&Limits { run_time, ..limits }, cancel, run)?;
+        // With a schema change, the commit would refuse to write a linearizable table.
+        let is_linearizable = workspace.schema.is_some();
+        let local =
+            workspace.attempt(&Limits { run_time, is_linearizable, ..limits }, cancel, run)?;
         self.row_count += local.row_count;
         if self.row_count > limits.rows {
             let message = format!("the transaction changes more than {} rows", limits.rows);

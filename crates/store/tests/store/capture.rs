@@ -136,6 +136,7 @@ fn a_failed_transaction_leaves_no_trace_and_spares_the_rest_of_its_batch() {
         bytes: 1 << 20,
         result_bytes: 1 << 20,
         turn: None,
+        is_linearizable: false,
     };
     let hurried = Limits { run_time: Duration::from_millis(200), ..limits };
     let insert = |select: &str| format!("{ENDLESS} INSERT INTO t (k, a) SELECT {select}");

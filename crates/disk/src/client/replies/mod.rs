@@ -316,7 +316,7 @@ pub fn migration_key(text: &str, ddl: &[String]) -> Result<MigrationKey, ApiErro
     Ok(MigrationKey { name: xxh3_64(text.as_bytes()), statements: xxh3_64(&statements) })
 }
 
-fn check_length(key: &str) -> Result<(), ApiError> {
+pub fn check_length(key: &str) -> Result<(), ApiError> {
     if (1..=MAX_KEY_BYTES).contains(&key.len()) {
         return Ok(());
     }

@@ -6,7 +6,7 @@ use std::time::Instant;
 use futures_util::StreamExt;
 use meshrow_api::words::some_of;
 use meshrow_api::{ApiError, Code, HistoryEntry, Undo};
-use meshrow_core::fleet_state::FleetState;
+use meshrow_core::fleet_state::{FleetState, TERMS};
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::token::Token;
 use meshrow_history::undo::{self, Outcome, Request};
@@ -131,6 +131,10 @@ impl Node {
         let (member, is_known) = self.0.disk.with_fleet_state(|it| {
             (it.origins().get(&stamp.origin).map(|run| run.member), it.holds(stamp))
         });
+        if member == Some(TERMS) {
+            let error = format!("{stamp} wrote a linearizable table, so it cannot be undone");
+            return Err(ApiError::new(Code::Forbidden, error));
+        }
         let (holders, token, mut unasked) = (self.holders(), stamp.to_string(), Vec::new());
         let (mut answers, mut found) = (self.ask_holders::<Listed>(&holders, &question), None);
         let mut is_claimed = false;

@@ -282,6 +282,11 @@ impl Caller {
         }
     }
 
+    /// Counts rows that the leader has changed for it.
+    pub fn owe(&self, rows: u64) {
+        self.0.iter().flat_map(|it| &it.rate).for_each(|rate| rate.owe(rows, Instant::now()));
+    }
+
     fn spend(&self, rows: u64) -> Result<(), ApiError> {
         match self.0.as_ref().and_then(|it| it.rate.as_ref()) {
             Some(rate) if !rate.spend(rows, Instant::now()) => {

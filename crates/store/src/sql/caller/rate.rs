@@ -25,10 +25,19 @@ impl Rate {
         let mut earned_at = self.earned_at.lock();
         let may_pass = *earned_at < now + BURST;
         if may_pass {
-            let seconds = rows as f64 / self.per_second.get() as f64;
-            *earned_at = now.max(*earned_at) + Duration::from_secs_f64(seconds);
+            *earned_at = now.max(*earned_at) + self.time_for(rows);
         }
         may_pass
+    }
+
+    /// Counts rows that have passed already.
+    pub fn owe(&self, rows: u64, now: Instant) {
+        let mut earned_at = self.earned_at.lock();
+        *earned_at = now.max(*earned_at) + self.time_for(rows);
+    }
+
+    fn time_for(&self, rows: u64) -> Duration {
+        Duration::from_secs_f64(rows as f64 / self.per_second.get() as f64)
     }
 }
 

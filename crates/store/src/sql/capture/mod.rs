@@ -296,7 +296,11 @@ impl Running {
         };
         let (new, old) = values.split_at(new);
         match (op, self.replaced.take()) {
-            (Op::Delete, _) if self.facts.inserts => {
+            (Op::Delete, earlier) if self.facts.inserts => {
+                // With a unique index, one row may replace several.
+                if let Some(earlier) = earlier {
+                    self.recorder.add(change, &[], &Vec::from_iter(earlier.iter().map(bound)))?;
+                }
                 let key = layout.columns.iter().zip(old);
                 let key =
                     key.map(|(column, it)| if column.in_key { owned(*it) } else { Value::Null });

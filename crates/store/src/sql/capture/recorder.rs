@@ -176,6 +176,9 @@ impl Recorder {
             leasing.check(layout, &self.caller, op, row).map_err(Error::Client)?;
         }
         let Spare { writer, effect } = &mut self.spare;
+        if layout.is_linearizable && !self.limits.is_linearizable {
+            return Err(Error::Client(crate::only_the_leader_writes(&layout.name)));
+        }
         (effect.table, effect.op) = (layout.id, op);
         effect.key.resize(layout.key.len(), Value::Null);
         for (value, part) in effect.key.iter_mut().zip(&layout.key) {

@@ -1,0 +1,102 @@
+//! The `bundles` file: what this node has accepted, and may not have applied yet.
+//!
+//! Each record is its length and its CRC-32 as little-endian 32-bit words, and a bundle in postcard. Zeros follow, so
+//! that adding a record changes no metadata. Once they are used up, the file is written anew.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+
+use meshrow_core::engine::Event;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::term::{Bundle, Input};
+
+use crate::directory::if_there;
+use crate::{Directory, Error, Run};
+
+const FILE: &str = "bundles";
+const ZEROS: usize = 2 << 20;
+
+/// Damage ends the list, which counts like a rollback of this one disk.
+pub fn load(dir: &Directory, held: &FleetState) -> Result<Vec<Arc<Bundle>>, Error> {
+    let bytes = if_there(fs::read(dir.path().join(FILE)))?.unwrap_or_default();
+    let mut rest = &bytes[..];
+    let records = std::iter::from_fn(|| {
+        let mut word = || rest.split_off(..4)?.first_chunk().copied().map(u32::from_le_bytes);
+        let (length, crc) = (word()?, word()?);
+        let body = rest.split_off(..length as usize).filter(|it| crc32fast::hash(it) == crc)?;
+        postcard::from_bytes(body).ok()
+    });
+    Ok(records.filter(|it: &Arc<Bundle>| is_needed(it, held)).collect())
+}
+
+fn is_needed(bundle: &Bundle, held: &FleetState) -> bool {
+    held.term().is_some_and(|it| it.id == bundle.term()) && bundle.slot > held.slot()
+}
+
+fn records(bundles: &[Arc<Bundle>]) -> Result<Vec<u8>, Error> {
+    let mut all = Vec::new();
+    for bundle in bundles {
+        let body = postcard::to_stdvec(bundle)?;
+        all.extend(
+            [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes).as_flattened(),
+        );
+        all.extend(body);
+    }
+    Ok(all)
+}
+
+struct Saved {
+    path: PathBuf,
+    /// With where its zeros begin and end.
+    file: Option<(File, u64, u64)>,
+}
+
+impl Saved {
+    /// Syncs the `new` bundles, or else `all`. After a failure the next call writes `all`.
+    fn add(&mut self, new: &[Arc<Bundle>], all: &[Arc<Bundle>]) -> Result<(), Error> {
+        let bytes = records(new)?;
+        self.file = Some(match self.file.take() {
+            Some((file, at, end)) if at + bytes.len() as u64 <= end => {
+                file.write_all_at(&bytes, at)?;
+                file.sync_data()?;
+                (file, at + bytes.len() as u64, end)
+            }
+            _ => {
+                let mut bytes = records(all)?;
+                let at = bytes.len();
+                bytes.resize(at + ZEROS, 0);
+                meshrow_log::replace_file(&self.path, &bytes)?;
+                (File::options().write(true).open(&self.path)?, at as u64, bytes.len() as u64)
+            }
+        });
+        Ok(())
+    }
+}
+
+/// `kept` is what [`load`] gave. While saving fails, the other acceptors must do without this one.
+pub fn run(
+    dir: &Directory,
+    run: &Run,
+    mut kept: Vec<Arc<Bundle>>,
+    saves: &mpsc::Receiver<Option<Arc<Bundle>>>,
+) {
+    let (mut saved, mut has_failed) = (Saved { path: dir.path().join(FILE), file: None }, false);
+    while let Some(new) = saves.recv().ok().and_then(|first| {
+        std::iter::once(first).chain(saves.try_iter()).collect::<Option<Vec<_>>>()
+    }) {
+        let committed = run.shared.committed.lock();
+        kept.retain(|it| is_needed(it, &committed.fleet_state));
+        drop(committed);
+        kept.extend_from_slice(&new);
+        let (outcome, last) = (saved.add(&new, &kept), &new[new.len() - 1]);
+        match (&outcome, std::mem::replace(&mut has_failed, outcome.is_err())) {
+            (Ok(()), _) => {
+                run.emit(Event::Term(Input::Saved { term: last.term(), slot: last.slot }))
+            }
+            (Err(error), false) => tracing::warn!(%error, "cannot save the leader's bundles"),
+            (Err(_), true) => {}
+        }
+    }
+}

@@ -1,0 +1,324 @@
+//! The leader's private copy of the tables, on which it runs linearizable writes one after another.
+//!
+//! It is a workspace on a recent commit, plus the bundles that this commit lacks. It moves to a newer commit often,
+//! and then makes the effects of those bundles again. So the node's writer neither waits for it nor works for it.
+
+mod knowledge;
+mod outcomes;
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, Micros, TxnId};
+use meshrow_core::rows::{self, Effect, TableId};
+use meshrow_core::term::{Ran, Request};
+use meshrow_model::{ApiError, Code};
+
+pub use self::knowledge::{Keys, Lives};
+use self::outcomes::Outcomes;
+use super::Workspace;
+use crate::rows::table::Table;
+use crate::sql::forwarded::{Json, Outcome, Sender};
+use crate::sql::runner::Runner;
+use crate::{Caller, Decision, Error, Forwarded, Limits, Local, MAX_FORWARDED_BYTES, Result};
+
+/// How long one transaction may work, and how long that may take on a busy machine.
+const WORK: Duration = Duration::from_millis(250);
+const RUN_TIME: Duration = Duration::from_millis(750);
+/// A bundle takes no further request after this long, or at this size.
+const BUNDLE_TIME: Duration = Duration::from_millis(20);
+const BUNDLE_BYTES: usize = 256 << 10;
+/// While the copy stays on one commit, the write-ahead log cannot start over.
+const MAX_AGE: Duration = Duration::from_millis(100);
+const MAX_CALLERS: usize = 64;
+
+/// What the sequencer needs of the node's writer. Each call may block.
+pub trait Live {
+    /// [Shows](crate::Database::show) the latest commit to the workspace. Gives it back unless its schema is outdated.
+    fn show(&self, workspace: Box<Workspace>) -> Result<Option<Box<Workspace>>>;
+    /// See [`Database::lives`](crate::Database::lives).
+    fn lives(&self, keys: Keys) -> Result<Lives>;
+    /// The number of the latest commit's schema, and its prune point.
+    fn place(&self) -> (u64, Micros);
+}
+
+/// It serves one term. After an error it must be dropped.
+pub struct Sequencer {
+    /// These hold statements, so they come before the workspace and are dropped first.
+    tables: HashMap<TableId, Table>,
+    workspace: Option<Box<Workspace>>,
+    /// When the workspace got its commit, if it has one.
+    shown_at: Option<Instant>,
+    /// The number of the workspace's schema.
+    schema_number: u64,
+    path: PathBuf,
+    limits: Limits,
+    /// The bundles that the workspace's commit may lack, oldest first.
+    pending: VecDeque<Pending>,
+    outcomes: Outcomes,
+    callers: Vec<(Sender, Caller)>,
+    /// How far the tables were pruned when a bundle last said so.
+    pruned: Micros,
+}
+
+struct Pending {
+    slot: u64,
+    stamp: HlcTimestamp,
+    /// Without those of saved outcomes.
+    effects: Vec<Effect>,
+}
+
+impl Sequencer {
+    pub fn new(path: &Path, limits: Limits) -> Self {
+        let (bytes, result_bytes) = (MAX_FORWARDED_BYTES, MAX_FORWARDED_BYTES);
+        let (run_time, work) = (RUN_TIME, Some(WORK));
+        let limits = Limits {
+            run_time,
+            work,
+            bytes,
+            result_bytes,
+            before_bytes: 0,
+            is_linearizable: true,
+            ..limits
+        };
+        Self {
+            tables: HashMap::default(),
+            workspace: None,
+            shown_at: None,
+            schema_number: 0,
+            path: path.to_owned(),
+            limits,
+            pending: VecDeque::new(),
+            outcomes: Outcomes::default(),
+            callers: Vec::new(),
+            pruned: 0,
+        }
+    }
+
+    /// When to call [`let_go`](Self::let_go), unless more work comes first.
+    pub fn lets_go_at(&self) -> Option<Instant> {
+        self.shown_at.map(|at| at + MAX_AGE)
+    }
+
+    /// Lets go of its commit.
+    pub fn let_go(&mut self) -> Result<()> {
+        let Some(workspace) = self.shown_at.take().and(self.workspace.as_mut()) else {
+            return Ok(());
+        };
+        workspace.seen = None;
+        workspace.overlay.lock().clear()
+    }
+
+    /// Carries out [`Task::Execute`](meshrow_core::term::Task::Execute).
+    pub fn run(
+        &mut self,
+        live: &dyn Live,
+        (stamp, slot): (HlcTimestamp, u64),
+        requests: &[Request],
+    ) -> Result<Ran> {
+        let (schema_number, sealed) = live.place();
+        let is_stale = self.workspace.is_none() || schema_number != self.schema_number;
+        if is_stale || self.lets_go_at().is_some_and(|at| at <= Instant::now()) {
+            self.let_go()?;
+        }
+        if !is_stale && requests.iter().all(|it| it.body.is_empty()) {
+            let sealed = self.shown_at.map_or(sealed, |_| self.seen().prune_point());
+            let (results, is_needless) = (vec![Bytes::new(); requests.len()], self.is_needless());
+            return Ok(Ran { stamp, sealed, results, is_needless, ..Ran::default() });
+        }
+        loop {
+            let outcomes = self.outcomes.mark();
+            if let Some(ran) = self.try_to_run(live, (stamp, slot), requests)? {
+                return Ok(ran);
+            }
+            self.outcomes.go_back_to(outcomes, slot);
+            self.let_go()?;
+        }
+    }
+
+    /// Gives nothing if a snapshot has pruned tombstones that the copy lacks.
+    fn try_to_run(
+        &mut self,
+        live: &dyn Live,
+        (stamp, slot): (HlcTimestamp, u64),
+        requests: &[Request],
+    ) -> Result<Option<Ran>> {
+        let decode = |it: &Request| (!it.body.is_empty()).then(|| Forwarded::decode(&it.body));
+        let forwarded = Vec::from_iter(requests.iter().map(decode));
+        let lacks_causes = |(request, it): (&Request, &Option<Result<Forwarded, _>>)| {
+            matches!(it, Some(Ok(it)) if it.is_mixed)
+                && !request.after.iter().all(|dep| self.seen().satisfies(*dep))
+        };
+        if self.shown_at.is_none() || requests.iter().zip(&forwarded).any(lacks_causes) {
+            self.renew(live, stamp)?;
+        }
+        let txn = TxnId { origin: stamp.origin, version: slot };
+        let (began, mut bytes, mut decided) = (Instant::now(), 0, Vec::new());
+        self.pending.push_back(Pending { slot, stamp, effects: Vec::new() });
+        self.workspace().own("BEGIN")?;
+        for forwarded in forwarded {
+            decided.push(forwarded.map(|it| self.decide(it, txn, &mut bytes)).transpose()?);
+            if bytes >= BUNDLE_BYTES || began.elapsed() >= BUNDLE_TIME {
+                break;
+            }
+        }
+        let workspace = self.workspace.as_mut().expect("it has been renewed");
+        let saved = self.outcomes.finish_bundle(&workspace.conn, workspace.tables.catalog())?;
+        workspace.own("COMMIT")?;
+
+        let mut last = self.pending.pop_back().expect("it has just been added");
+        let Some(mut deps) = self.say_what_it_knew(live, &mut last)? else { return Ok(None) };
+        deps.push(self.seen().schema_stamp());
+        let latest = deps.iter().map(|it| it.time).fold(self.seen().clock(), Micros::max);
+        last.stamp.time = stamp.time.max(latest + 1);
+        let (stamp, rows) =
+            (last.stamp, rows::encode(last.effects.iter().cloned().chain(saved)).into());
+        self.pending.push_back(last);
+        let encode = |it: Option<(Outcome, u64)>| {
+            let Some((outcome, row_count)) = it else { return Ok(Bytes::new()) };
+            encoded(&Decision { stamp, row_count, outcome }).map(Bytes::from)
+        };
+        let results = decided.into_iter().map(encode).collect::<Result<_>>()?;
+        let (sealed, is_needless) = (self.seen().prune_point(), self.is_needless());
+        Ok(Some(Ran { stamp, sealed, rows, deps, results, is_needless }))
+    }
+
+    /// Gives the outcome, and how many rows it has changed now.
+    fn decide(
+        &mut self,
+        forwarded: Result<Forwarded, ApiError>,
+        txn: TxnId,
+        bytes: &mut usize,
+    ) -> Result<(Outcome, u64)> {
+        let refused = |error| Outcome { txn: None, results: Err(Json(error)) };
+        let forwarded = match forwarded {
+            Ok(forwarded) => forwarded,
+            Err(error) => return Ok((refused(error), 0)),
+        };
+        let workspace = self.workspace.as_ref().expect("it has been renewed");
+        let (key, schema) = (forwarded.key, workspace.tables.clone());
+        if let Some(key) = &key
+            && let Some(earlier) = self.outcomes.find(&workspace.conn, schema.catalog(), key)?
+        {
+            return Ok((earlier.unwrap_or_else(refused), 0));
+        }
+        let caller = self.caller(&forwarded.sender);
+        let request = forwarded.into_request(caller, &schema).map_err(Error::Client);
+        let (outcome, row_count) = match request.and_then(|it| self.attempt(&it)) {
+            Ok(Local { results, rows, row_count, .. }) => {
+                *bytes += rows.len();
+                self.pending.back_mut().expect("one is open").effects.extend(rows::decode(&rows)?);
+                let txn = (row_count > 0).then_some(txn);
+                (Outcome { txn, results: Ok(Json(results)) }, row_count)
+            }
+            Err(Error::Client(error)) if error.code != Code::Timeout => (refused(error), 0),
+            Err(Error::Client(_) | Error::Slow) => {
+                let error =
+                    format!("a write to a linearizable table may run for {WORK:?}: split it up");
+                (refused(ApiError::new(Code::Timeout, error)), 0)
+            }
+            Err(error) => return Err(error),
+        };
+        if let Some(key) = &key {
+            *bytes += self.outcomes.save(key, &outcome, txn.version)?;
+        }
+        Ok((outcome, row_count))
+    }
+
+    /// Keeps all that the request does, or after an error nothing.
+    fn attempt(&mut self, request: &crate::Request) -> Result<Local> {
+        let it = self.workspace.as_mut().expect("it has been renewed");
+        it.own("SAVEPOINT client")?;
+        it.capture.start(self.limits, it.dir.clone(), None);
+        let tables = (&it.conn, &*it.tables);
+        let runner =
+            Runner::new(&mut it.sandbox, tables, &it.capture, &self.limits, None, None, None);
+        let results = runner.and_then(|mut runner| runner.request(request));
+        let captured = it.capture.finish();
+        let local = results.and_then(|results| Ok(Local { results, ..captured? }));
+        if it.conn.is_autocommit() {
+            // An interrupt or `OR ROLLBACK` has taken the whole bundle with it.
+            assert!(local.is_err(), "a client cannot end the transaction");
+            it.own("BEGIN")?;
+            self.replay(self.pending.len() - 1)?;
+        } else {
+            if local.is_err() {
+                it.own("ROLLBACK TO client")?;
+            }
+            it.own("RELEASE client")?;
+        }
+        local
+    }
+
+    /// Moves to the latest commit.
+    fn renew(&mut self, live: &dyn Live, stamp: HlcTimestamp) -> Result<()> {
+        let tables = std::mem::take(&mut self.tables);
+        // A workspace that the writer does not give back is closed, and so must have no statements.
+        let is_reused = live.place().0 == self.schema_number && self.workspace.is_some();
+        drop((tables, self.workspace.take_if(|_| !is_reused)));
+        let workspace = loop {
+            let open = || Workspace::open(&self.path).map(Box::new);
+            let mut workspace = self.workspace.take().map_or_else(open, Ok)?;
+            workspace.stand_by()?;
+            if let Some(shown) = live.show(workspace)? {
+                break self.workspace.insert(shown);
+            }
+        };
+        self.shown_at = Some(Instant::now());
+        workspace.enforce_unique()?;
+        let (schema_number, held) =
+            (self.seen().schema_number(), self.seen().version(stamp.origin));
+        self.schema_number = schema_number;
+        self.pending.retain(|it| it.slot > held);
+        self.outcomes.forget_applied(held);
+        self.workspace().own("BEGIN")?;
+        self.replay(0)?;
+        self.workspace().own("COMMIT")
+    }
+
+    /// Makes the effects of the pending bundles, from this one on.
+    fn replay(&mut self, first: usize) -> Result<()> {
+        let workspace = self.workspace.as_ref().expect("it has been renewed");
+        for effect in self.pending.range(first..).flat_map(|it| &it.effects) {
+            // Its table may have been dropped since.
+            if let Some(layout) = workspace.layout(effect.table) {
+                let table =
+                    self.tables.entry(effect.table).or_insert_with(|| Table::new(layout.clone()));
+                let written = table.write(&workspace.conn, effect.op, &effect.key, &effect.cells);
+                written.map_err(Error::blame_storage)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A caller remembers which statements its grants allow.
+    fn caller(&mut self, sender: &Sender) -> Caller {
+        if let Some((_, caller)) = self.callers.iter().find(|it| it.0 == *sender) {
+            return caller.clone();
+        }
+        self.callers.drain(..self.callers.len().saturating_sub(MAX_CALLERS));
+        self.callers.push((sender.clone(), sender.caller()));
+        self.caller(sender)
+    }
+
+    fn is_needless(&self) -> bool {
+        !self.workspace().tables.routing().has_any()
+    }
+
+    fn workspace(&self) -> &Workspace {
+        self.workspace.as_ref().expect("it has been renewed")
+    }
+
+    fn seen(&self) -> &Arc<FleetState> {
+        self.workspace().seen.as_ref().expect("it has been shown a commit")
+    }
+}
+
+fn encoded(value: &impl serde::Serialize) -> Result<Vec<u8>> {
+    postcard::to_stdvec(value).map_err(|error| Error::Storage(error.to_string()))
+}

@@ -24,6 +24,7 @@ mod schema;
 mod status;
 mod stranded;
 mod target;
+mod template;
 mod terminal;
 mod undo;
 mod variables;
@@ -55,6 +56,8 @@ enum Command {
     Query(query::Args),
     /// Show a query's result, and then its changes as they happen
     Watch(watch::Args),
+    /// Keep files current from templates with queries, and reload their programs
+    Template(template::Args),
     /// Run statements as one transaction, or DDL as one schema change
     Exec(exec::Args),
     /// Print a new idempotency key, which carries its time
@@ -106,6 +109,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Fleet(args) => fleet::run(args),
         Command::Query(args) => terminal::while_read(query::run(args)),
         Command::Watch(args) => terminal::while_read(watch::run(args)),
+        Command::Template(args) => template::run(args),
         Command::Exec(args) => exec::run(args),
         Command::Key => Ok(terminal::say(meshrow_client::new_key())?),
         Command::Wait(args) => wait::run(args),

@@ -57,6 +57,10 @@ pub struct Options {
     #[arg(long, env = "MESHROW_PG", value_name = "ADDR")]
     pub pg: Option<SocketAddr>,
 
+    /// Where to answer DNS questions from `dns_records`, over UDP and TCP [default: nowhere]
+    #[arg(long, env = "MESHROW_DNS", value_name = "ADDR")]
+    pub dns: Option<SocketAddr>,
+
     /// Where to listen for peers [default: 127.0.0.1:7481]
     #[arg(long, env = "MESHROW_PEER", value_name = "ADDR")]
     pub peer: Option<SocketAddr>,
@@ -200,6 +204,7 @@ pub struct Config {
     pub region: String,
     pub http: SocketAddr,
     pub pg: Option<SocketAddr>,
+    pub dns: Option<SocketAddr>,
     pub peer: SocketAddr,
     pub advertise: Option<Address>,
     pub seeds: Vec<Seed>,
@@ -261,6 +266,7 @@ impl Options {
             region: self.region.or(file.region).unwrap_or_default(),
             http: self.http.or(file.http).unwrap_or(DEFAULT_HTTP),
             pg: self.pg.or(file.pg),
+            dns: self.dns.or(file.dns),
             peer: self.peer.or(file.peer).unwrap_or(DEFAULT_PEER),
             advertise: self.advertise.or(file.advertise),
             seeds: if self.seeds.is_empty() { file.seeds } else { self.seeds },

@@ -12,6 +12,7 @@
 //! | `follower` | What a follower has in its place |
 //! | `node` | Each operation that a client can ask for. Begin with `write` and `read` |
 //! | `http` | The HTTP routes, which call [`Node`] |
+//! | `dns` | The DNS port |
 //! | `threads`, `listen` | The threads and sockets that serve clients |
 //! | `access`, `tokens` | Authenticating clients |
 //! | `secret`, `ticket` | Authenticating peers |
@@ -22,6 +23,7 @@ mod budget;
 mod certificate;
 mod clock;
 mod config;
+mod dns;
 mod follower;
 mod gate;
 mod host;

@@ -234,6 +234,7 @@ fn serve<F: Future<Output = ()> + Send + 'static>(
     hang_ups: tokio::signal::unix::Signal,
     postgres: fn(Node, TcpListener) -> Result<F>,
 ) -> Result<Vec<JoinHandle<()>>> {
+    node.config().dns.iter().try_for_each(|it| crate::dns::serve(node, *it, &clients.first))?;
     clients.first.spawn(node.clone().sample_rate());
     clients.first.spawn(node.clone().tend_followers());
     tokio::spawn(node.clone().watch_certificate());

@@ -62,6 +62,7 @@ pub(crate) use self::upstream::shortfall;
 pub use self::wait::WaitOptions;
 pub use self::write::WriteOptions;
 use crate::config::Config;
+use crate::dns::Dns;
 use crate::follower::{self, Follower};
 use crate::gate::Gate;
 use crate::host::Link;
@@ -99,6 +100,7 @@ struct Shared {
     followers: upstream::Followers,
     threads: Arc<ClientThreads>,
     lobby: Lobby,
+    dns: Dns,
     normaliser: normalise::Latest,
     reads: read::Reads,
     writes: acknowledge::Writes,
@@ -156,6 +158,7 @@ impl Node {
             follower,
             followers: upstream::Followers::new(upstream),
             threads,
+            dns: Dns::default(),
             lobby: Lobby::default(),
             normaliser: normalise::Latest::default(),
             reads: read::Reads::default(),
@@ -184,6 +187,10 @@ impl Node {
     /// For work that a follower refuses.
     fn transport(&self) -> &Transport {
         self.0.transport.as_ref().expect("only a member talks to peers")
+    }
+
+    pub(crate) fn dns(&self) -> &Dns {
+        &self.0.dns
     }
 
     /// Takes the next connection. It is safe to drop this future.

@@ -70,6 +70,7 @@ impl Node {
                 .chain(disk.log_damage)
                 .chain(disk.uncomputable.into_iter().map(of_rows))
                 .chain(self.lease_warnings().into_iter().map(of_rows))
+                .chain(self.0.dns.warning().map(of_rows))
                 .chain(fleet.warnings)
                 .collect(),
             rows_per_second: self.rows_per_second(disk.rows_applied),

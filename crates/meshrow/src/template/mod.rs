@@ -1,0 +1,175 @@
+//! `meshrow template`
+
+mod render;
+mod results;
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use self::render::Templates;
+use self::results::Results;
+use crate::destination::Destination;
+use crate::target::{Target, is_standard_stream, parse_seconds};
+use crate::{child, terminal};
+
+/// After a failure it tries again this soon, or at the next change.
+const RETRY: Duration = Duration::from_secs(1);
+const NEW_FILES_MODE: u32 = 0o644;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A template, the file to keep current, and a shell command to run after replacing it
+    #[arg(required = true, value_name = "IN:OUT[:COMMAND]", value_parser = Job::parse)]
+    jobs: Vec<Job>,
+    /// Write the files and run the commands once, and exit
+    #[arg(long)]
+    once: bool,
+    /// Let at least this many seconds pass between two reloads
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "0")]
+    min_interval: Duration,
+    /// End a command that has taken this many seconds, and count it as failed
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "60")]
+    command_timeout: Duration,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Clone)]
+struct Job {
+    input: PathBuf,
+    output: PathBuf,
+    command: Option<String>,
+}
+
+impl Job {
+    fn parse(text: &str) -> Result<Self> {
+        let mut parts = text.splitn(3, ':').map(|it| Some(it).filter(|it| !it.trim().is_empty()));
+        let (Some(input), Some(output)) = (parts.next().flatten(), parts.next().flatten()) else {
+            bail!("name a template and a file, as in routes.j2:routes.conf");
+        };
+        ensure!(!is_standard_stream(output.as_ref()), "the output must be a file");
+        let command = parts.next().flatten().map(str::to_owned);
+        Ok(Self { input: input.into(), output: output.into(), command })
+    }
+}
+
+/// Follows links, so that the file is replaced and not the link.
+fn real_path(path: &Path) -> Result<PathBuf> {
+    let in_folder = || {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().unwrap_or(&path).canonicalize()?;
+        Ok::<_, std::io::Error>(folder.join(path.file_name().unwrap_or_default()))
+    };
+    path.canonicalize()
+        .or_else(|_| in_folder())
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let templates = Templates::load(&args.jobs)?;
+    let mut taken = Vec::from_iter(args.jobs.iter().filter_map(|it| it.input.canonicalize().ok()));
+    for Job { output, .. } in &args.jobs {
+        let path = real_path(output)?;
+        ensure!(!taken.contains(&path), "{} is a template, or is written twice", output.display());
+        taken.push(path);
+    }
+    args.target.run(async |client| {
+        // The last run may have ended between replacing a file and its command.
+        let owed = args.jobs.iter().map(|it| it.command.is_some()).collect();
+        let mut files = Files { args: &args, owed, rests_until: Instant::now() };
+        let (mut results, mut trouble) = (Results::new(client), None);
+        loop {
+            let outcome = async { files.update(&results.render(&templates).await?).await }.await;
+            if args.once {
+                return outcome;
+            }
+            let error = outcome.err().map(|error| format!("{error:#}"));
+            match &error {
+                _ if error == trouble => {}
+                Some(error) => terminal::remark(format!("trying again: {error}")),
+                None => terminal::remark("the files are current"),
+            }
+            trouble = error;
+            let _ =
+                timeout(trouble.as_ref().map_or(Duration::MAX, |_| RETRY), results.changed()).await;
+            sleep_until(files.rests_until).await;
+        }
+    })
+}
+
+struct Files<'a> {
+    args: &'a Args,
+    /// For each job, whether its command has yet to succeed on the present file.
+    owed: Vec<bool>,
+    rests_until: Instant,
+}
+
+impl Files<'_> {
+    /// Replaces no file before all are written, and runs no command before all are replaced.
+    async fn update(&mut self, texts: &[String]) -> Result<()> {
+        let jobs = &self.args.jobs;
+        let drafts = jobs.iter().zip(texts).map(|(job, text)| draft(&job.output, text));
+        let drafts = drafts.collect::<Result<Vec<_>>>()?;
+        if drafts.iter().all(Option::is_none) && !self.owed.contains(&true) {
+            return Ok(());
+        }
+        for (draft, owed) in drafts.into_iter().zip(&mut self.owed) {
+            *owed |= draft.is_some();
+            draft.map_or(Ok(()), Destination::finish)?;
+        }
+        let mut outcome = Ok(());
+        let mut pending = Vec::from_iter((0..jobs.len()).filter(|at| self.owed[*at]));
+        while let Some(command) = pending.first().map(|at| &jobs[*at].command) {
+            let ran = match command {
+                Some(command) => execute(command, self.args.command_timeout).await,
+                None => Ok(()),
+            };
+            pending
+                .extract_if(.., |at| jobs[*at].command == *command)
+                .for_each(|at| self.owed[at] = ran.is_err());
+            outcome = outcome.and(ran);
+        }
+        let rest = self.args.min_interval.max(if outcome.is_ok() { Duration::ZERO } else { RETRY });
+        self.rests_until =
+            Instant::now().checked_add(rest).context("--min-interval is too long")?;
+        outcome
+    }
+}
+
+/// The file's successor, with its owner and mode, unless it has that text already.
+fn draft(path: &Path, text: &str) -> Result<Option<Destination>> {
+    let path = real_path(path)?;
+    let old = fs::metadata(&path).ok().filter(fs::Metadata::is_file);
+    if old.is_some() && fs::read(&path).is_ok_and(|it| it == text.as_bytes()) {
+        return Ok(None);
+    }
+    let mut destination = Destination::new(&path, true)?;
+    let mut write = || {
+        destination.writer().write_all(text.as_bytes())?;
+        let Destination::File { draft, .. } = &destination else { return Ok(()) };
+        old.iter().try_for_each(|it| fchown(draft.as_file(), Some(it.uid()), Some(it.gid())))?;
+        draft.as_file().set_permissions(Permissions::from_mode(
+            old.as_ref().map_or(NEW_FILES_MODE, |it| it.mode()),
+        ))
+    };
+    write().with_context(|| {
+        format!("cannot write {} with its present owner and mode", path.display())
+    })?;
+    Ok(Some(destination))
+}
+
+async fn execute(command: &str, limit: Duration) -> Result<()> {
+    let mut shell = child::command("/bin/sh");
+    let status = shell.args(["-c", command]).stdin(Stdio::null()).kill_on_drop(true).status();
+    let status =
+        timeout(limit, status).await.with_context(|| format!("`{command}` took over {limit:?}"))?;
+    let status = status.with_context(|| format!("cannot run `{command}`"))?;
+    ensure!(status.success(), "`{command}` failed with {status}");
+    Ok(())
+}

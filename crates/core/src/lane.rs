@@ -12,4 +12,13 @@ pub enum Lane {
     /// In datagrams of its own, so it may be lost or overtaken, and never holds up another. It takes the
     /// live lane if it exceeds [`MAX_DATAGRAM_FRAME`], or while the path is blocked or congested.
     Datagram,
+    /// A datagram whose content also travels another way. It is the first to be dropped.
+    Spare,
+}
+
+/// Reads a field at the end of a frame, which a sender may leave out.
+pub(crate) fn if_present<'de, D: serde::Deserializer<'de>, T: serde::Deserialize<'de> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::control::{Candidate, Move};
 use crate::fleet_state::{FleetState, Line, OLDEST_LINKED_FORMAT};
 use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, TxnId};
+use crate::lane::if_present;
 use crate::token::Position;
 use crate::txn::Fragment;
 use crate::{consensus, overlay, term};
@@ -251,13 +252,6 @@ pub struct Reply {
     pub has_booted: Option<bool>,
 }
 
-/// Reads a field at the end of a frame, which a sender may leave out.
-fn if_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
-    rest: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(rest).unwrap_or_default())
-}
-
 impl Reply {
     /// Says nothing about the asker.
     pub fn bare(tag: Tag) -> Self {
@@ -335,6 +329,10 @@ pub struct Pull {
     /// Large transactions that are partly here, each with the fragments that it lacks.
     pub resume: Vec<(TxnId, Vec<Range<u32>>)>,
     pub budget_bytes: u32,
+    /// The answer will cross a full link, and is to take only the room that pushes leave. It must end
+    /// its frame, since `false` is left out.
+    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "if_present")]
+    pub yields: bool,
 }
 
 /// One part of the answer to a pull. A long answer comes in many, so that its receiver can tell a

@@ -5,7 +5,9 @@
 //! between two places in less than their delay, so places run in parallel for that long at a time,
 //! and a seed still decides everything.
 
+mod bad_links;
 mod gap;
+mod gate;
 mod history;
 mod links;
 mod node;
@@ -19,6 +21,7 @@ mod writer;
 use meshrow_core::ids::Micros;
 use rayon::prelude::*;
 
+pub use self::bad_links::BadLinks;
 pub use self::gap::CatchUp;
 use self::history::History;
 use self::place::Place;

@@ -47,14 +47,14 @@ impl Wire {
     /// The bytes of IP's headers, and TCP's or UDP's.
     pub fn headers(self) -> usize {
         match self.lane {
-            Lane::Datagram => self.datagrams * DATAGRAM_HEADERS,
+            Lane::Datagram | Lane::Spare => self.datagrams * DATAGRAM_HEADERS,
             _ => self.bytes.div_ceil(PACKET) * PACKET_HEADERS,
         }
     }
 
     /// The CPU that it takes at either end.
     pub fn cost(self, script: &Script) -> Micros {
-        let packets = if self.lane == Lane::Datagram { self.datagrams as Micros } else { 3 };
+        let packets = if self.datagrams > 0 { self.datagrams as Micros } else { 3 };
         packets * script.setup.packet_micros + self.bytes as Micros / 1000
     }
 }
@@ -162,8 +162,9 @@ impl Links {
         }));
         connection.last_use = now;
         let abroad = script.place_of[self.node] != script.place_of[to];
-        let loss = script.loss(abroad);
-        if lane == Lane::Datagram && len <= MAX_DATAGRAM_FRAME && open <= now && !script.setup.tcp {
+        let loss = script.loss(self.node, to, now);
+        let may_be_lost = matches!(lane, Lane::Datagram | Lane::Spare);
+        if may_be_lost && len <= MAX_DATAGRAM_FRAME && open <= now && !script.setup.tcp {
             let rest = len - PREFIX;
             let parts = rest.div_ceil(FRAGMENT);
             let copies = if parts as f64 * loss > WORTH_DOUBLING { 2 } else { 1 };

@@ -10,6 +10,7 @@ use meshrow_core::wire::{Envelope, Message};
 use meshrow_core::writer::Replication;
 
 use super::World;
+use super::gate::{Gate, Outcome, Passage};
 use super::history::{address, node_at};
 use super::links::{Fate, Wire};
 use super::node::{Node, clocks};
@@ -43,7 +44,20 @@ pub enum Happening {
     Committed,
     Prepared,
     Restart,
+    /// A frame reaches a thin link.
+    AtGate(Side, Box<Passage<Onward>>),
+    Pump(Side),
 }
+
+/// A direction of a thin link.
+#[derive(Clone, Copy)]
+pub enum Side {
+    Out,
+    In,
+}
+
+/// What happens so long after a frame has passed a thin link.
+type Onward = (Micros, Happening);
 
 pub struct Place {
     pub nodes: BTreeMap<usize, Node>,
@@ -56,6 +70,11 @@ pub struct Place {
     pub excess: BTreeMap<&'static str, Histogram>,
     /// Bytes of transactions that came from other places.
     pub imported: u64,
+    /// The same with all messages and their headers.
+    pub wire_bytes_in: u64,
+    /// Of the writes that had a bad link to cross.
+    pub lag_over_bad_links: Histogram,
+    gates: Option<[Gate<Onward>; 2]>,
 }
 
 /// The span of each step of [`Place::timeline`].
@@ -90,20 +109,64 @@ impl Place {
             timeline,
             excess: Default::default(),
             imported: 0,
+            wire_bytes_in: 0,
+            lag_over_bad_links: Histogram::default(),
+            gates: script.link_mbit(place).map(|mbit| {
+                mbit.map(|mbit| Gate::new(mbit, script.setup.bad_links.queue_millis * MILLI))
+            }),
         }
     }
 
     pub fn run_until(&mut self, limit: Micros, world: &World) {
         let mut nodes = std::mem::take(&mut self.nodes);
         while let Some((id, happening)) = self.queue.next_until(limit) {
-            let stopped = world.script.ails(id, self.queue.now());
-            if !matches!(stopped, Some(Ailment::Killed | Ailment::Frozen)) {
-                let node = nodes.get_mut(&id).expect("events are queued where their node is");
-                self.happen(node, happening, world);
-                self.follow_up(node, world);
+            match (happening, world.script.ails(id, self.queue.now())) {
+                (Happening::AtGate(side, frame), _) => self.offer(side, *frame, world),
+                (Happening::Pump(side), _) => self.pump(side, world),
+                (_, Some(Ailment::Killed | Ailment::Frozen)) => {}
+                (happening, _) => {
+                    let node = nodes.get_mut(&id).expect("events are queued where their node is");
+                    self.happen(node, happening, world);
+                    self.follow_up(node, world);
+                }
             }
         }
         self.nodes = nodes;
+    }
+
+    fn offer(&mut self, side: Side, frame: Passage<Onward>, world: &World) {
+        let (now, to) = (self.queue.now(), frame.to);
+        let gate = &mut self.gates.as_mut().expect("only a thin link is sent to")[side as usize];
+        let outcome = gate.offer(now, frame);
+        if gate.has_streams() && !std::mem::replace(&mut gate.is_pumping, true) {
+            self.queue.at(now, (to, Happening::Pump(side)));
+        }
+        match outcome {
+            Outcome::Passes(at, frame) => self.pass(side, at, frame, world),
+            Outcome::Again(at, it) => self.queue.at(at, (to, Happening::AtGate(side, it.into()))),
+            Outcome::Gone => {}
+        }
+    }
+
+    fn pump(&mut self, side: Side, world: &World) {
+        let gate = &mut self.gates.as_mut().expect("only a thin link is pumped")[side as usize];
+        let through = gate.pump(self.queue.now());
+        gate.is_pumping = gate.has_streams();
+        if gate.is_pumping {
+            self.queue.after(2 * MILLI, (0, Happening::Pump(side)));
+        }
+        through.into_iter().for_each(|(at, frame)| self.pass(side, at, frame, world));
+    }
+
+    fn pass(&mut self, side: Side, at: Micros, mut frame: Passage<Onward>, world: &World) {
+        let (to, at) = (frame.to, at + std::mem::take(&mut frame.load.0));
+        match side {
+            Side::In => self.queue.at(at, (to, frame.load.1)),
+            Side::Out if world.script.is_thin(to, at) => {
+                self.leaving.push((at, to, Happening::AtGate(Side::In, frame.into())))
+            }
+            Side::Out => self.leaving.push((at, to, frame.load.1)),
+        }
     }
 
     fn happen(&mut self, node: &mut Node, happening: Happening, world: &World) {
@@ -120,7 +183,10 @@ impl Place {
                         node.tally.wait_frames += 1;
                         node.tally.wait_bytes += (wire.bytes + wire.headers()) as u64;
                     }
-                    self.imported += if abroad { payload(&frame) } else { 0 };
+                    if abroad {
+                        self.imported += payload(&frame);
+                        self.wire_bytes_in += (wire.bytes + wire.headers()) as u64;
+                    }
                 }
                 let through = node.links.receiving.book(now, wire.lane, wire.bytes, abroad);
                 let event = Event::Frame { from: address(from), frame };
@@ -144,7 +210,7 @@ impl Place {
                 node.tick_at = Micros::MAX;
                 node.wake(now, script);
             }
-            Happening::Tick => {}
+            Happening::Tick | Happening::AtGate(..) | Happening::Pump(_) => {}
             Happening::Write(index) => {
                 // A write that is refused is never made, and so is owed to nobody.
                 let _ = node.writer.schedule.push_write(Write { index, due: now });
@@ -183,6 +249,9 @@ impl Place {
             if script.judged().contains(&write.due) {
                 let delay = script.delay(write.node, node.id);
                 node.tally.lag.add(lag);
+                if script.crosses_bad_link(write, node.id) {
+                    self.lag_over_bad_links.add(lag);
+                }
                 let band = meshrow_geo::distance_of(delay as f64 / MILLI as f64);
                 self.excess.entry(band).or_default().add(lag - delay);
             }
@@ -338,9 +407,15 @@ impl Place {
         }
         let Some(at) = at else { return };
         if script.place_of[to] == script.place_of[node.id] {
-            self.queue.at(at, (to, arrival(wire)));
+            return self.queue.at(at, (to, arrival(wire)));
+        }
+        let (from, bytes) = (node.id, wire.bytes + wire.headers());
+        let (round_trip, load) = (2 * script.delay(from, to), (at - now, arrival(wire)));
+        let frame = Passage { from, to, lane: wire.lane, bytes, round_trip, since: now, load };
+        if script.is_thin(from, now) {
+            self.offer(Side::Out, frame, world);
         } else {
-            self.leaving.push((at, to, arrival(wire)));
+            self.pass(Side::Out, now, frame, world);
         }
     }
 }

@@ -186,6 +186,12 @@ pub struct Report {
     /// Headers included.
     pub busiest_sender_mbit: f64,
     pub copies_into_region: f64,
+    /// All that enters the mean region from others, headers included.
+    #[serde(default)]
+    pub mbit_into_region: f64,
+    /// At p50, p99 and p99.9, of the writes that had a bad link to cross and that arrived.
+    #[serde(default)]
+    pub lag_over_bad_links: [Option<f64>; 3],
     pub fleet_frames_per_second: f64,
     pub fleet_pulls_per_second: f64,
     pub node_commits_per_second: f64,
@@ -236,6 +242,8 @@ impl Report {
         let most = |field| each(field).max().unwrap_or(0) as f64;
         let peopled = places.iter().filter(|place| !place.nodes.is_empty()).count() as f64;
         let imported = places.iter().map(|place| place.imported).sum::<u64>() as f64;
+        let wire_bytes_in = places.iter().map(|place| place.wire_bytes_in).sum::<u64>() as f64;
+        let over_bad = places.iter().map(|place| &place.lag_over_bad_links);
         let round = |figure: f64| (figure * 100.0).round() / 100.0;
         let by_node = |field| {
             let mut figures: Vec<_> = each(field).collect();
@@ -272,6 +280,8 @@ impl Report {
             network_micros_per_row_by_node: by_node(|t| t.engine_micros),
             busiest_sender_mbit: round(most(|t| t.bytes_out) * 8.0 / seconds / 1e6),
             copies_into_region: round(imported / stream / (peopled - 1.0).max(1.0)),
+            mbit_into_region: round(wire_bytes_in * 8e-6 / seconds / peopled),
+            lag_over_bad_links: over_bad.fold(Histogram::default(), Histogram::merge).percentiles(),
             fleet_frames_per_second: (sum(|t| t.frames_in) / seconds).round(),
             fleet_pulls_per_second: (sum(|t| t.pulls_served) / seconds).round(),
             node_commits_per_second: round(sum(|t| t.commits) / count / seconds),

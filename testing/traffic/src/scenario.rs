@@ -10,6 +10,7 @@ use meshrow_workload as workload;
 use serde::{Deserialize, Serialize};
 use workload::{Burst, ChangeKind, Dataset, Host, RowChange, WriteConfig, WriteKind, Writes};
 
+use super::bad_links::BadLinks;
 use super::gap::{CatchUp, Gap, ROWS_PER_TXN};
 
 /// Writes begin here, once nodes have met.
@@ -59,6 +60,18 @@ pub enum Scenario {
     LostRegion,
     /// The first two regions cannot reach each other
     Triangle,
+    /// Some regions' links have only so much --room
+    Thin,
+    /// The same, while the first node commits --large-mb in transactions of 50 kB. Its own lag is left out
+    ThinLoad,
+    /// That load alone
+    Load,
+    /// Some regions' links have a --link-loss
+    Lossy,
+    /// The link from each of those regions to the one before it comes and goes
+    Flapping,
+    /// The first node can reach only the last, and is left out of the lag
+    HalfCut,
     /// 5% of the nodes can send but not hear
     Deaf,
     /// Half the regions are cut from the rest for 5 s
@@ -137,6 +150,9 @@ pub struct Setup {
     #[command(flatten)]
     #[serde(flatten)]
     pub catch_up: CatchUp,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub bad_links: BadLinks,
 }
 
 /// A client's transaction.
@@ -229,7 +245,7 @@ impl Script {
     /// The span whose writes' lag is counted.
     pub fn judged(&self) -> Range<Micros> {
         let calm = if self.setup.scenario == Scenario::Steady { 0 } else { CALM };
-        WARM + calm..self.measured().end
+        WARM + calm + self.setup.bad_links.settle * SECOND..self.measured().end
     }
 
     pub fn end(&self) -> Micros {
@@ -272,7 +288,13 @@ impl Script {
     /// node's host ever steals from it.
     pub fn counts_at(&self, node: usize, write: &Write) -> bool {
         let ill = &self.ailments[node].1;
+        let is_left_out = match self.setup.scenario {
+            Scenario::ThinLoad => write.node == 0,
+            Scenario::HalfCut => [write.node, node].contains(&self.half_cut()[0]),
+            _ => false,
+        };
         node != write.node
+            && !is_left_out
             && self.side_of(node) == self.side_of(write.node)
             && (self.setup.scenario != Scenario::Behind || self.side_of(node) == 0)
             && self.ails(write.node, write.due + 100 * MILLI) != Some(Ailment::Gone)
@@ -293,13 +315,15 @@ impl Script {
                 Scenario::Region | Scenario::Split => {
                     now < since && self.side_of(from) != self.side_of(to)
                 }
-                _ => false,
+                _ => self.is_partly_cut(from, to, now),
             }
     }
 
     /// The chance that a packet is lost.
-    pub fn loss(&self, abroad: bool) -> f64 {
+    pub fn loss(&self, from: usize, to: usize, now: Micros) -> f64 {
         let Setup { scenario, loss, local_loss, .. } = self.setup;
+        let (abroad, loss) =
+            (self.place_of[from] != self.place_of[to], loss + self.link_loss(from, to, now));
         (if abroad { loss + f64::from(scenario == Scenario::Loss) } else { local_loss }) / 100.0
     }
 
@@ -396,6 +420,18 @@ impl Script {
             let megabytes = self.setup.catch_up.large_mb;
             write.rows = 650 * u64::from(megabytes);
             write.effects = vec![0; megabytes as usize * 1_000_000].into();
+        }
+        if matches!(scenario, Scenario::ThinLoad | Scenario::Load) {
+            let effects = Bytes::from(vec![0; 50_000]);
+            writes.extend((0..20 * u64::from(self.setup.catch_up.large_mb)).map(|at| Write {
+                due: self.turn() + CALM + at * 3 * MILLI,
+                node: 0,
+                rows: 50,
+                effects: effects.clone(),
+                strict: false,
+                awaited: false,
+                dependent: false,
+            }));
         }
         writes
     }

@@ -12,7 +12,7 @@ use meshrow_core::writer::{self, Committed, LARGE_BYTES, Schedule, Storage, run_
 
 use super::World;
 use super::history::{self, EPOCH};
-use super::scenario::Ailment;
+use super::scenario::{Ailment, Scenario};
 
 /// One of the script's writes.
 pub struct Write {
@@ -137,7 +137,13 @@ impl Storage for Batch<'_> {
             (&mut *self.writer, &self.world.script);
         let Ok(stamp) = author.next_stamp(fleet_state, EPOCH + *clock) else { return Ok(None) };
         let write = &script.writes[index];
-        let other = history::origin(rng.usize(..script.place_of.len()), false);
+        let other = match script.setup.scenario {
+            // Nobody else's writes need wait for the load.
+            Scenario::ThinLoad => rng.usize(1..script.place_of.len()),
+            Scenario::HalfCut if rng.bool() => script.half_cut()[0],
+            _ => rng.usize(..script.place_of.len()),
+        };
+        let other = history::origin(other, false);
         let insert = fleet_state.origins().get(&other).filter(|_| write.dependent);
         let inserts = insert.map(|held| HlcTimestamp { time: held.time, origin: other });
         let txn = author.rows(fleet_state, stamp, inserts.as_slice(), write.effects.clone());

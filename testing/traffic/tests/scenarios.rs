@@ -1,7 +1,7 @@
 //! Small runs of every scenario. Time is simulated, so the bounds hold on any machine.
 
 use clap::ValueEnum;
-use meshrow_traffic::{CatchUp, Report, Scenario, Setup, run};
+use meshrow_traffic::{BadLinks, CatchUp, Report, Scenario, Setup, run};
 
 fn setup(scenario: Scenario) -> Setup {
     Setup {
@@ -23,6 +23,8 @@ fn setup(scenario: Scenario) -> Setup {
         packet_micros: 5,
         wake_micros: 25,
         catch_up: CatchUp { gap: 400_000, ..CatchUp::default() },
+        // At so low a rate, the writes are the lesser part of a link's traffic.
+        bad_links: BadLinks { room: 100.0, ..BadLinks::default() },
     }
 }
 

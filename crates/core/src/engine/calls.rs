@@ -50,6 +50,7 @@ impl Engine {
             replaced: self.maintenance.graces(self.timers.chores_at).collect(),
             missing_voters: self.missing_voters(),
             doubted_voters: self.freshness.doubted_voters(&self.node),
+            overloaded_links: self.anti_entropy.fetchers.overloaded(self.timers.chores_at),
             relay: self.node.overlay.relay(),
             peers: self.node.overlay.peers(),
         }

@@ -236,6 +236,9 @@ impl Engine {
             {
                 self.swarms.join(&mut self.node, &mut self.inbox, now, fragment, way);
                 self.swarms.herald(&mut self.node, now, fragment);
+                if self.anti_entropy.passes_on(now, from, fragment, &self.inbox) {
+                    self.node.overlay.pass_on(now, fragment);
+                }
             }
         }
         let around = surroundings(&self.inbox, &self.node.nearest, &self.node, &self.startup);

@@ -327,6 +327,8 @@ pub struct Status {
     pub missing_voters: Vec<MemberId>,
     /// The former voters that keep this node stale after force, until each answers or is retired.
     pub doubted_voters: Vec<MemberId>,
+    /// The regions whose links into this one cannot carry their writes.
+    pub overloaded_links: Vec<String>,
     pub relay: Option<Relay>,
     pub peers: Vec<Peer>,
 }

@@ -22,9 +22,16 @@ impl Engine {
         if let Some(peers) = self.node.overlay.take_open() {
             self.node.out.act(Action::KeepOpen(peers));
         }
+        for link in self.node.overlay.take_full_links() {
+            self.node.overlay.set_behind(link.is_mine && self.anti_entropy.is_far_behind());
+            if let Some(peer) = self.anti_entropy.fetchers.on_full_link(now, link) {
+                self.node.send_summary(peer, Some(self.node.usual_purpose()), None);
+            }
+        }
         for (from, fragment) in self.node.overlay.take_arrivals().collect::<Vec<_>>() {
             let wanted = fragment.id.origin != self.node.origin
                 && self.node.takes(self.inbox.admitted(), &fragment);
+            self.anti_entropy.fetchers.on_pushed(now, &fragment, &self.inbox);
             let kept =
                 wanted && self.inbox.offer(now, from, &fragment, Way::Pushed, &mut self.node.out);
             if kept {
@@ -34,7 +41,9 @@ impl Engine {
                 self.apply_lag.watch(now, fragment.id);
                 self.together.watch(&mut self.node, now, &fragment);
             }
-            self.anti_entropy.on_pushed(now, from, fragment.data.len());
+            if fragment.id.origin != self.node.origin {
+                self.anti_entropy.on_pushed(now, from, fragment.data.len());
+            }
             self.pushes += 1;
             self.duplicate_pushes += u64::from(!kept);
         }

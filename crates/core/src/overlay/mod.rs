@@ -64,7 +64,12 @@ impl Message {
     }
 
     pub fn lane(&self) -> Lane {
-        if let Self::Push(message) = self { message.lane() } else { Lane::Live }
+        match self {
+            Self::Push(message) => message.lane(),
+            // On a lossy link, a stream would stall for longer than a ping may take.
+            Self::Ping(_) | Self::Pong(_) => Lane::Datagram,
+            Self::Rumours { .. } => Lane::Live,
+        }
     }
 }
 
@@ -96,6 +101,17 @@ pub struct Peer {
     pub alive: bool,
     /// Known only for the peers that this node probes.
     pub round_trip: Option<Micros>,
+}
+
+/// Word that the link from another region into this one is full.
+#[derive(Clone, Debug)]
+pub struct FullLink {
+    pub region: String,
+    /// It cannot carry even one copy of the writes, so some are not pushed.
+    pub is_overloaded: bool,
+    pub from: Address,
+    /// It comes from that region, so this node is to fetch from there. Otherwise its sender does.
+    pub is_mine: bool,
 }
 
 /// Which of its region's entries a node is this term.
@@ -151,6 +167,11 @@ impl Overlay {
     /// How long this node usually takes to commit what is pushed. Its region's tick follows that.
     pub fn set_commit_time(&mut self, time: Micros) {
         self.push.set_commit_time(time);
+    }
+
+    /// Whether this node is far behind with what it fetches for its region over a full link.
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.push.set_behind(is_behind);
     }
 
     /// A frame of any kind arrived.
@@ -221,6 +242,20 @@ impl Overlay {
     /// The peers whose links should be kept open, if they have changed.
     pub fn take_open(&mut self) -> Option<Vec<Address>> {
         self.push.take_open()
+    }
+
+    /// Whether this node's pushes have lately filled the link to a peer's region.
+    pub fn is_thin(&self, now: Micros, peer: Address) -> bool {
+        self.members.directory.region_of(peer).is_some_and(|it| self.push.is_thin(now, it))
+    }
+
+    pub fn take_full_links(&mut self) -> Vec<FullLink> {
+        self.push.take_full_links()
+    }
+
+    /// Sends round the region a fragment that this node has fetched for it.
+    pub fn pass_on(&mut self, now: Micros, fragment: &Fragment) {
+        self.push.pass_on(now, fragment);
     }
 
     /// The fragments for this node itself, each with the peer that brought it.

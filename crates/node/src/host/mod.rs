@@ -377,6 +377,7 @@ impl Host {
                     let lane = match lane {
                         Lane::Live => meshrow_net::Lane::Live,
                         Lane::Datagram => meshrow_net::Lane::Datagram,
+                        Lane::Spare => meshrow_net::Lane::Spare,
                         Lane::Bulk => meshrow_net::Lane::Bulk,
                     };
                     self.transport.send(to, lane, frame);

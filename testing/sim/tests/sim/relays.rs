@@ -166,8 +166,12 @@ fn little_is_pushed_towards_a_region_that_has_fallen_silent() {
 
 /// The bytes that host 0 pushes for 2 MB of writes, which it makes before any ask can be overdue.
 fn pushed_for_a_burst(world: &mut World) -> Outcome<usize> {
+    pushed_for(world, 100, 20_000, MILLI)
+}
+
+fn pushed_for(world: &mut World, count: usize, bytes: usize, gap: Micros) -> Outcome<usize> {
     world.tap = Some(Vec::new());
-    write(world, 0, 100, 20_000, MILLI)?;
+    write(world, 0, count, bytes, gap)?;
     world.run(100 * MILLI)?;
     let frames = world.tap.take().unwrap().into_iter().map(|(_, frame)| frame);
     let is_push = |it: &[u8]| matches!(Envelope::decode(it).unwrap().message, Message::Overlay(_));
@@ -214,7 +218,11 @@ fn all_of_a_burst_is_pushed_over_a_link_that_was_cut_and_healed_while_idle() {
         world.network.heal(cut);
         world.run(3 * SECOND)?;
         let pushed = pushed_for_a_burst(world)?;
-        assert!(pushed > 4 * MB, "only {pushed} bytes went by two planes");
+        assert!(pushed > 2 * MB, "only {pushed} bytes were pushed");
+        // A burst crosses once. Lighter writes get their spare copies again too.
+        world.run(10 * SECOND)?;
+        let pushed = pushed_for(world, 100, 3000, 20 * MILLI)?;
+        assert!(pushed > 600_000, "only {pushed} bytes went by two planes");
         Ok(())
     });
 }

@@ -21,6 +21,8 @@ const AFTER_LARGE_BYTES: u64 = 2 << 20;
 /// It asks once for this much that it writes, and for as long as most are late.
 const ASK_BYTES: u64 = 8 << 10;
 const ASK_PERIOD: Micros = 40 * MILLI;
+/// A member behind a thin link is asked only this often. The questions would keep it late.
+const SPARING_PERIOD: Micros = 500 * MILLI;
 /// The members to ask are drawn again after this long.
 const DRAW_LIFE: Micros = SECOND;
 /// A member counts until its answers show that it has applied none of this node's writes for this long.
@@ -40,6 +42,7 @@ pub struct Backpressure {
     asked_bytes: u64,
     marks: VecDeque<Mark>,
     next_ask: Micros,
+    next_full_ask: Micros,
     next_draw: Micros,
     asked: BTreeMap<Address, Member>,
     /// With the time at which it was found.
@@ -121,10 +124,21 @@ impl Backpressure {
         self.asked = members.into_iter().take(ASKED).map(member).collect();
     }
 
-    fn ask(&mut self, now: Micros, origin: OriginId, out: &mut Outbox) {
+    fn ask(
+        &mut self,
+        now: Micros,
+        origin: OriginId,
+        is_spared: impl Fn(Address) -> bool,
+        out: &mut Outbox,
+    ) {
         // No member holds this version, so each says which it does hold.
         let due = TxnId { origin, version: u64::MAX };
-        self.asked.keys().for_each(|member| out.send(*member, Message::AskBehind(due)));
+        let asks_all = now >= self.next_full_ask;
+        if asks_all {
+            self.next_full_ask = now + SPARING_PERIOD;
+        }
+        let members = self.asked.keys().filter(|member| asks_all || !is_spared(**member));
+        members.for_each(|member| out.send(*member, Message::AskBehind(due)));
         (self.asked_bytes, self.next_ask) = (self.written_bytes, now + ASK_PERIOD);
         self.review(now);
     }
@@ -195,7 +209,7 @@ impl Backpressure {
             self.draw(now, node.origin, members, round_trip);
             self.next_draw = now + DRAW_LIFE;
         }
-        self.ask(now, node.origin, &mut node.out);
+        self.ask(now, node.origin, |member| node.overlay.is_thin(now, member), &mut node.out);
     }
 }
 
@@ -261,7 +275,7 @@ mod tests {
         let mut answer = |after, held: &[Option<u64>]| {
             let now = SECOND + after;
             asked.iter().zip(held).for_each(|(from, at)| pressure.on_answer(now, *from, *at));
-            pressure.ask(now, OriginId(1), &mut Outbox::new(FleetId(1), MemberId(1)));
+            pressure.ask(now, OriginId(1), |_| false, &mut Outbox::new(FleetId(1), MemberId(1)));
             let is_slowed = excess_millis(&pressure) > 0;
             assert_eq!(pressure.deadline(), is_slowed.then_some(now + ASK_PERIOD));
             is_slowed

@@ -6,15 +6,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::engine::Want;
 use crate::engine::delivery::inbox::{Inbox, Needs};
 use crate::engine::node::Circle;
 use crate::engine::node::Outbox;
+use crate::engine::sync::fetchers::Fetchers;
 use crate::engine::sync::planner::{Answer, Planner};
 use crate::engine::sync::pulls::Pulls;
 use crate::engine::sync::views::{MAX_VIEWS, VIEW_LIFE, View, Views, by_distance};
+use crate::engine::{Lane, MAX_PUSHED_TXN_BYTES, Want};
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
+use crate::txn::Fragment;
 use crate::wire::{Message, Pull, Pulled, Rest, Standing, VersionVector};
 
 /// What a summary shows may still be on its way by push for this long.
@@ -61,6 +63,9 @@ pub struct AntiEntropy {
     urgent: Vec<(TxnId, Address)>,
     pulls: Pulls,
     planner: Planner,
+    pub fetchers: Fetchers,
+    /// The live members of this region, as of the last tick.
+    home: Vec<Address>,
     /// When a long gap that holds live changes up may next be pulled.
     press_at: Micros,
     /// The last such pull.
@@ -92,6 +97,8 @@ impl AntiEntropy {
             urgent: Vec::new(),
             pulls: Pulls::default(),
             planner: Planner::default(),
+            fetchers: Fetchers::default(),
+            home: Vec::new(),
             press_at: 0,
             pressing: None,
             donor: None,
@@ -140,6 +147,11 @@ impl AntiEntropy {
                 && summary.standing == Standing::Ready
                 && summary.version(id.origin) < id.version
         })
+    }
+
+    /// Whether more is left to fetch than one answer brings.
+    pub fn is_far_behind(&self) -> bool {
+        self.is_snapshot_running() || self.views.values().any(|view| view.feeding)
     }
 
     /// Whether a long pull has lately brought something.
@@ -285,6 +297,19 @@ impl AntiEntropy {
         self.pulls.on_unpulled(from, bytes);
     }
 
+    /// Whether the rest of this region waits for this node to pass on a fragment that it has pulled.
+    pub fn passes_on(
+        &self,
+        now: Micros,
+        from: Address,
+        fragment: &Fragment,
+        inbox: &Inbox,
+    ) -> bool {
+        self.fetchers.is_mine(now, inbox.admitted(), fragment.id.origin)
+            && fragment.total as usize <= MAX_PUSHED_TXN_BYTES
+            && !self.home.contains(&from)
+    }
+
     pub fn on_swapped(&mut self, from: Address, bytes: usize) {
         self.pulls.on_unpulled(from, bytes);
     }
@@ -302,6 +327,7 @@ impl AntiEntropy {
     pub fn on_unreachable(&mut self, peer: Address) {
         self.views.remove(&peer);
         self.pulls.on_unreachable(peer);
+        self.fetchers.on_unreachable(peer);
     }
 
     pub fn on_installed(&mut self, now: Micros) {
@@ -331,6 +357,9 @@ impl AntiEntropy {
     ) -> Option<Vec<Address>> {
         self.scan_at = None;
         self.views.retain(|_, view| now < view.seen_at + VIEW_LIFE);
+        self.fetchers.forget_old(now);
+        self.home.clear();
+        self.home.extend(circle.iter().take_while(|(_, elsewhere)| !elsewhere).map(|it| it.0));
         for silent in self.pulls.expire(now) {
             self.views.entry(silent).and_modify(|view| view.feeding = false);
         }
@@ -525,7 +554,10 @@ impl AntiEntropy {
         inbox: &Inbox,
         needs: &Needs,
     ) -> Vec<Want> {
-        let is_left = self.is_snapshot_running() && inbox.first_gap(origin, until) > SHORT_GAP;
+        let gap = inbox.first_gap(origin, until);
+        let known = (origin, (until < u64::MAX).then_some(gap));
+        let is_left = self.is_snapshot_running() && gap > SHORT_GAP
+            || self.fetchers.is_streaming(now, inbox.admitted(), known);
         match is_left || self.pulls.asks_for(origin) {
             true => Vec::new(),
             false => inbox.wants(now, origin, until, needs),
@@ -542,10 +574,14 @@ impl AntiEntropy {
         out: &mut Outbox,
     ) {
         let longest = if self.is_snapshot_running() { SHORT_GAP } else { u64::MAX };
+        let (held, is_far) = (around.inbox.admitted(), !self.home.contains(&peer));
         let is_free =
             |want: &Want| !self.pulls.asks_for(want.origin) && want.until - want.after <= longest;
         let (mut wants, mut later) = (Vec::new(), MAX_LATER_WANTS);
         for ranges in by_origin {
+            if is_far && ranges.first().is_some_and(|it| self.fetchers.leaves(now, held, it)) {
+                continue;
+            }
             let before = wants.len();
             wants.extend(ranges.into_iter().filter(is_free).take(1 + later));
             later -= (wants.len() - before).saturating_sub(1);
@@ -566,8 +602,11 @@ impl AntiEntropy {
         let resume = wants.iter().flat_map(|want| around.inbox.partly_here(want)).collect();
         let request = self.rng.u64(..1 << 28);
         let budget_bytes = self.pulls.begin(now, request, peer, wants.clone());
-        let pull = Pull { request, wants, resume, budget_bytes };
-        out.send(peer, Message::Pull(pull));
+        let is_far_off =
+            |it: &Want| self.fetchers.is_behind_full_link(now, around.inbox.admitted(), it.origin);
+        let yields = !self.home.contains(&peer) && wants.iter().any(is_far_off);
+        let pull = Pull { request, wants, resume, budget_bytes, yields };
+        out.send_on(Lane::Datagram, peer, Message::Pull(pull));
         request
     }
 }

@@ -4,6 +4,7 @@
 
 pub(super) mod anti_entropy;
 mod feeds;
+mod fetchers;
 mod forecast;
 pub(super) mod meeting;
 mod planner;

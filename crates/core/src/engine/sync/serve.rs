@@ -16,6 +16,8 @@ use crate::wire::{Left, Message, Pull, Pulled, Rest, VersionVector};
 pub const MAX_PULL_BYTES: u32 = 4 << 20;
 /// A longer answer begins with an empty part, which tells the asker at once that the rest is coming.
 const PROMPT_BYTES: usize = 4 << 10;
+/// The parts of an answer over a full link. One part is enough for a gap that live writes wait behind.
+const YIELDING_PART_BYTES: usize = 16 << 10;
 /// Pulls beyond this many at once get an empty answer, and their senders go elsewhere.
 const MAX_SERVING: usize = 128;
 /// So do those that lack more than this while other peers are being fed: see [`Feeds`].
@@ -65,7 +67,7 @@ impl Server {
             lacked.iter().map(Range::len).sum::<usize>() > MOST_FRAGMENTS_WITHOUT_PLACE
         };
         if self.serving.len() >= MAX_SERVING || !has_place && pull.resume.iter().any(lacks_much) {
-            return answer(from, pull.request, Vec::new(), Rest::Nothing, out);
+            return answer(from, &pull, Vec::new(), Rest::Nothing, out);
         }
         let most = if has_place { MAX_PULL_BYTES } else { BYTES_WITHOUT_PLACE };
         pull.budget_bytes = pull.budget_bytes.clamp(1, most);
@@ -75,7 +77,7 @@ impl Server {
             return self.pass_on(now, from, pull, inbox, out);
         }
         if would_replay_all_rows(&wants, held) {
-            return answer(from, pull.request, Vec::new(), Rest::Gone, out);
+            return answer(from, &pull, Vec::new(), Rest::Gone, out);
         }
         if self.gone.len() > held.origins().len() {
             self.gone.retain(|origin, _| held.origins().contains_key(origin));
@@ -110,7 +112,7 @@ impl Server {
                 return out.act(Action::ServeStaged { request, id, indexes });
             }
         }
-        answer(to, pull.request, Vec::new(), Rest::Nothing, out);
+        answer(to, &pull, Vec::new(), Rest::Nothing, out);
     }
 
     /// Sends staged fragments to a partner in their swarm.
@@ -140,7 +142,7 @@ impl Server {
                     let after = self.gone.entry(want.origin).or_default();
                     *after = want.after.max(*after);
                 }
-                return answer(to, pull.request, Vec::new(), Rest::Gone, out);
+                return answer(to, &pull, Vec::new(), Rest::Gone, out);
             }
             Found::Fragments(fragments) => {
                 let left = (has_more_staged && !fragments.is_empty()).then(Left::default);
@@ -181,7 +183,7 @@ impl Server {
             // What is left tells the asker whether to take a snapshot instead.
             fragments.clear();
         }
-        answer(to, pull.request, fragments, rest, out);
+        answer(to, pull, fragments, rest, out);
     }
 }
 
@@ -217,19 +219,22 @@ fn lacked_fragments(txn: &Txn, listed: Option<&Vec<Range<u32>>>) -> impl Iterato
     lacked(listed).flat_map(|range| txn.fragments(range.start).take(range.len()))
 }
 
-fn answer(to: Address, request: u64, fragments: Vec<Fragment>, rest: Rest, out: &mut Outbox) {
+fn answer(to: Address, pull: &Pull, fragments: Vec<Fragment>, rest: Rest, out: &mut Outbox) {
     let bytes: usize = fragments.iter().map(|fragment| fragment.data.len()).sum();
-    let lane = if bytes > FRAGMENT_BYTES { Lane::Bulk } else { Lane::Live };
-    let is_long = bytes > MAX_ARREARS_BYTES;
+    // Over a full link, short parts show the asker that the answer is still coming.
+    let part_room = if pull.yields { YIELDING_PART_BYTES } else { FRAGMENT_BYTES };
+    // An answer of one part needs no order, and a stream would stall on a lossy link.
+    let lane = if bytes > part_room { Lane::Bulk } else { Lane::Datagram };
+    let (request, is_long) = (pull.request, bytes > MAX_ARREARS_BYTES);
     let mut send = |lane, fragments, rest| {
         out.send_on(lane, to, Message::Pulled(Pulled { request, fragments, is_long, rest }));
     };
     if bytes > PROMPT_BYTES {
-        send(Lane::Live, Vec::new(), None);
+        send(Lane::Datagram, Vec::new(), None);
     }
     let (mut part, mut part_bytes) = (Vec::new(), 0);
     for fragment in fragments {
-        if part_bytes + fragment.data.len() > FRAGMENT_BYTES {
+        if part_bytes > 0 && part_bytes + fragment.data.len() > part_room {
             send(lane, std::mem::take(&mut part), None);
             part_bytes = 0;
         }

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::links::{Links, Target};
-use super::message::{Batch, Duty, Plane, is_bulk, is_large, size};
+use super::message::{Duty, Plane, is_bulk, is_large, size};
+use super::room::RegionKey;
 use super::routes::{Route, Way};
 use super::{Errand, Goal};
 use crate::ids::{Address, MILLI, Micros};
@@ -19,6 +20,8 @@ const WORTH_SHARING: Micros = 20 * MILLI;
 /// A helper may have to dial first, which takes longer than one transaction of fine fragments does
 /// here. So those are shared only with this much queued.
 const WORTH_SHARING_FINE: Micros = 300 * MILLI;
+/// A lighter origin adds little to the queue, and its writes are copied here.
+const WORTH_SHARING_WEIGHT: u64 = 32 << 10;
 /// With this much queued, spare copies would come too late to help, and only delay the rest.
 const TOO_BUSY_FOR_SPARES: Micros = 400 * MILLI;
 
@@ -44,7 +47,8 @@ impl Abroad {
     }
 
     pub fn route_to(&self, region: &str) -> Option<&Route> {
-        self.routes.iter().find(|route| *route.region == *region)
+        let found = self.routes.binary_search_by(|route| (*route.region).cmp(region));
+        found.ok().map(|at| &self.routes[at])
     }
 
     /// The entries that a plane's exit sends to, or is about to.
@@ -53,18 +57,32 @@ impl Abroad {
         self.routes.iter().chain(&next).filter_map(|route| route.entry(plane, links)).collect()
     }
 
-    /// Brings a batch from this region to all the others.
-    pub fn spread(&mut self, now: Micros, errand: Errand, links: &mut Links<Errand>) {
+    /// Brings a batch from this region to all the others, and back to its own if `home` names that.
+    pub fn spread(
+        &mut self,
+        now: Micros,
+        errand: Errand,
+        home: Option<&Arc<str>>,
+        links: &mut Links<Errand>,
+    ) {
         let (plane, large) = (errand.plane, is_large(&errand.batch));
         if errand.is_spare() {
-            if self.busy_until > now + TOO_BUSY_FOR_SPARES {
+            if errand.is_heavy || self.busy_until > now + TOO_BUSY_FOR_SPARES {
                 return;
             }
-        } else if let Some(helper) = self.share(now, plane, &errand.batch, links) {
-            let (duty, batch) = (Duty::Share(plane), errand.batch.clone());
-            return links.send(now, far(helper), duty, batch, Some(errand));
+        } else if let Some((region, helper)) = self.share(now, &errand, links) {
+            let cargo = errand.cargo();
+            return links.send_abroad(
+                now,
+                (region, helper, Duty::Share(plane)),
+                cargo,
+                Some(errand),
+            );
         }
-        self.enter(now, &errand, |route| large || route.has_plane(plane), links);
+        let wanted = |route: &Route| large || route.has_plane(plane);
+        let mut cut = self.enter_directly(now, &errand, wanted, links);
+        cut.extend(home.cloned());
+        self.detour(now, &cut, &errand, links);
     }
 
     /// Sends a batch into the regions that `wanted` picks.
@@ -76,12 +94,10 @@ impl Abroad {
         links: &mut Links<Errand>,
     ) {
         let cut = self.enter_directly(now, errand, wanted, links);
-        if !cut.is_empty() {
-            self.detour(now, &cut, errand, links);
-        }
+        self.detour(now, &cut, errand, links);
     }
 
-    /// Like [`Self::enter`] without detours. Returns the regions that it probably did not reach.
+    /// Like [`Self::enter`] without detours. Returns the regions that it may well not have reached.
     pub fn enter_directly(
         &mut self,
         now: Micros,
@@ -95,18 +111,23 @@ impl Abroad {
             if let Some(peer) = route.retry(now, plane, links) {
                 links.probe(now, far(peer));
             }
-            let (duty, batch) = (Duty::Enter(plane), errand.batch.clone());
-            match route.way(plane, links) {
-                Way::Open(entry) => {
-                    let fallback = errand.fallback(|| Goal::Region(route.region.clone()));
-                    links.send(now, far(entry), duty, batch, fallback);
-                    bytes += one_copy;
-                }
-                Way::Unlikely(entry) => {
-                    links.send(now, far(entry), duty, batch, None);
-                    cut.push(route.region.clone());
-                }
-            }
+            let way = route.way(now, plane, links);
+            let (Way::Open(entry) | Way::Shaky(entry) | Way::Unlikely(entry)) = way;
+            let (is_likely, is_enough) = match way {
+                Way::Open(_) => (true, true),
+                Way::Shaky(_) => (true, errand.is_spare() || errand.is_heavy),
+                Way::Unlikely(_) => (false, false),
+            };
+            let fallback = errand.fallback(|| Goal::Region(route.region.clone()));
+            let fallback = fallback.filter(|_| is_likely);
+            links.send_abroad(
+                now,
+                (route.key, entry, Duty::Enter(plane)),
+                errand.cargo(),
+                fallback,
+            );
+            bytes += if is_likely { one_copy } else { 0 };
+            cut.extend((!is_enough).then(|| route.region.clone()));
         }
         self.busy_until = self.busy_until.max(now) + bytes / UPLINK;
         cut
@@ -118,24 +139,43 @@ impl Abroad {
         }
     }
 
-    /// Asks the nearest region that has not refused to bring a batch to each of `cut`.
-    fn detour(&self, now: Micros, cut: &[Arc<str>], errand: &Errand, links: &mut Links<Errand>) {
-        let Errand { plane, batch, .. } = errand;
-        let answering = |route: &'_ Route| route.proven(*plane, links).map(|(to, trip)| (trip, to));
+    /// Asks the nearest region that has not refused to bring a batch to each of `cut`. Regions with thin
+    /// links come last.
+    pub fn detour(
+        &self,
+        now: Micros,
+        cut: &[Arc<str>],
+        errand: &Errand,
+        links: &mut Links<Errand>,
+    ) {
+        if cut.is_empty() {
+            return;
+        }
+        let answering = |route: &'_ Route| {
+            let (to, trip) = route.proven(errand.plane, links)?;
+            let is_fit = !cut.contains(&route.region) && !links.is_shaky(now, to);
+            is_fit.then(|| (links.is_thin(now, to), trip, to))
+        };
         let mut helpers: Vec<_> =
             self.routes.iter().filter_map(|route| Some((answering(route)?, route))).collect();
         helpers.sort_by_key(|helper| helper.0);
         let mut requests = BTreeMap::<_, Vec<String>>::new();
-        for route in self.routes.iter().filter(|route| cut.contains(&route.region)) {
-            if let Some(((_, entry), _)) = helpers.iter().find(|h| route.may_ask(now, &h.1.region))
-            {
-                requests.entry(*entry).or_default().push(route.region.to_string());
+        for region in cut {
+            let route = self.route_to(region);
+            let room = route.and_then(|it| links.room(it.key, errand.plane));
+            if room.is_some_and(|it| it.is_congested(now)) {
+                continue;
+            }
+            let may_ask = |helper: &Route| route.is_none_or(|it| it.may_ask(now, &helper.region));
+            if let Some(((.., entry), helper)) = helpers.iter().find(|it| may_ask(it.1)) {
+                requests.entry((*entry, helper.key)).or_default().push(region.to_string());
             }
         }
         // A large transaction is not worth many guesses: repair will fetch it.
-        let limit = if is_bulk(batch) { 2 } else { requests.len() };
-        for (entry, regions) in requests.into_iter().take(limit) {
-            links.send(now, far(entry), Duty::Detour(*plane, regions), batch.clone(), None);
+        let limit = if is_bulk(&errand.batch) { 2 } else { requests.len() };
+        for ((entry, key), regions) in requests.into_iter().take(limit) {
+            let duty = Duty::Detour(errand.plane, regions);
+            links.send_abroad(now, (key, entry, duty), errand.cargo(), None);
         }
     }
 
@@ -144,11 +184,22 @@ impl Abroad {
     fn share(
         &mut self,
         now: Micros,
-        plane: Plane,
-        batch: &Batch,
+        errand: &Errand,
         links: &Links<Errand>,
-    ) -> Option<Address> {
-        let start = self.busy_until.max(now);
+    ) -> Option<(RegionKey, Address)> {
+        let (plane, batch) = (errand.plane, &errand.batch);
+        let is_thin =
+            |route: &Route| links.room(route.key, plane).is_some_and(|it| it.is_thin(now));
+        // If nearly all ways are thin, the link that they share is, and much is to cross it only once.
+        let is_uplink_thin = (errand.is_heavy || is_large(batch))
+            && self.routes.len() > 1
+            && 4 * self.routes.iter().filter(|it| is_thin(it)).count() > 3 * self.routes.len();
+        let start = if is_uplink_thin { Micros::MAX } else { self.busy_until.max(now) };
+        // The helper's own link may prove to be thin.
+        let is_light = |it| links.weights.of(now, plane, it) < WORTH_SHARING_WEIGHT;
+        if !is_uplink_thin && batch.iter().any(is_light) {
+            return None;
+        }
         let is_fine = batch.first().is_some_and(Fragment::is_fine);
         if start < now + if is_fine { WORTH_SHARING_FINE } else { WORTH_SHARING } {
             return None;
@@ -158,13 +209,14 @@ impl Abroad {
         // The hand-over is a single copy, in the live lane's company, so it hardly waits.
         let offers = self.routes.iter_mut().filter_map(|route| {
             let (entry, round_trip) = route.proven(plane, links)?;
-            Some((route.busy_until.max(now + round_trip), entry, route))
+            let is_avoided = !is_uplink_thin && is_thin(route);
+            (!is_avoided).then(|| (route.busy_until.max(now + round_trip), entry, route))
         });
         let (begins, entry, route) = offers.min_by_key(|offer| offer.0)?;
         (begins + one_copy + WORTH_SHARING < start).then(|| {
             route.busy_until = begins + all_copies;
             self.busy_until += one_copy;
-            entry
+            (route.key, entry)
         })
     }
 }

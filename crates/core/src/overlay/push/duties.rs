@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use foldhash::HashSet;
 
-use super::message::{Batch, Duty, Message, PLANES, Plane, is_large, planes_of, size};
+use super::message::{
+    Batch, DATAGRAM_BATCH_BYTES, Duty, Message, PLANES, Plane, is_large, planes_of, size,
+};
 use super::queues::key;
-use super::routes::{Route, first_of};
+use super::routes::{Route, Way, first_of};
 use super::timing::{READINESS, WORTH_RESENDING};
 use super::{Errand, Goal, Push, local};
 use crate::ids::{Address, Micros, SECOND};
@@ -18,13 +20,23 @@ const PACKET_BYTES: usize = 60;
 /// More than this for one region is left to repair. The first copies may only be held up.
 const MOST_RESENT_ABROAD: usize = 128 << 10;
 
+fn worth_resending(now: Micros, errands: Vec<Errand>) -> impl Iterator<Item = Errand> {
+    let mut abroad = BTreeMap::<_, usize>::new();
+    let recent = errands.into_iter().filter(move |errand| now < errand.since + WORTH_RESENDING);
+    recent.filter(move |errand| {
+        let Goal::Region(region) = &errand.goal else { return true };
+        let bytes = abroad.entry(region.clone()).or_default();
+        std::mem::replace(bytes, *bytes + size(&errand.batch)) < MOST_RESENT_ABROAD
+    })
+}
+
 impl Push {
     /// Starts a batch of this node's own on its way.
     pub(super) fn originate(&mut self, now: Micros, batch: Batch, directory: &Directory) {
         let (me, others) = (directory.me(), directory.regions().len() - 1);
         let large = is_large(&batch);
         let planes = planes_of(&batch);
-        let errand = |plane, goal| Errand { goal, plane, batch: batch.clone(), since: now };
+        let errand = |plane, goal| Errand::new(now, goal, plane, batch.clone());
         if self.home(directory).0.is_small() {
             batch.iter().for_each(|fragment| self.serve(now, Plane::Third, me, fragment));
         } else {
@@ -82,7 +94,7 @@ impl Push {
         batch: Batch,
         directory: &Directory,
     ) {
-        let errand = |plane| Errand { goal: Goal::Abroad, plane, batch: batch.clone(), since: now };
+        let errand = |plane| Errand::new(now, Goal::Abroad, plane, batch.clone());
         match duty {
             Duty::Spread(plane) => {
                 let until = &mut self.exit_until[plane as usize];
@@ -96,18 +108,26 @@ impl Push {
             }
             Duty::Share(plane) => {
                 let (source, (abroad, links)) = (directory.region_of(from), self.abroad(directory));
-                abroad.enter(now, &errand(plane), |route| Some(&route.region) != source, links);
+                // Each of many helpers sees too little of an origin to weigh it.
+                let is_heavy = is_large(&batch) || size(&batch) > DATAGRAM_BATCH_BYTES;
+                let errand = Errand { is_heavy, ..errand(plane) };
+                abroad.enter(now, &errand, |route| Some(&route.region) != source, links);
                 self.enter(now, plane, from, &batch);
             }
             Duty::Enter(plane) => self.enter(now, plane, from, &batch),
             Duty::Detour(plane, regions) => {
+                let errands = self.weigh(now, plane, batch.clone());
                 let (abroad, links) = self.abroad(directory);
                 let asked = |route: &Route| regions.iter().any(|name| *name == *route.region);
-                let cut = abroad.enter_directly(now, &errand(plane), asked, links);
-                if !cut.is_empty() {
-                    let cut = cut.iter().map(|name| name.to_string()).collect();
-                    links.out.push((from, Message::NoWay(cut)));
+                for errand in errands.filter(|it| !(it.is_heavy && it.is_spare())) {
+                    abroad.enter_directly(now, &errand, asked, links);
                 }
+                let is_cut = |name: &String| {
+                    let way = abroad.route_to(name).map(|route| route.way(now, plane, links));
+                    matches!(way, Some(Way::Unlikely(_)))
+                };
+                let cut = Vec::from_iter(regions.into_iter().filter(is_cut));
+                links.out.extend((!cut.is_empty()).then_some((from, Message::NoWay(cut))));
             }
             Duty::Down { beat, mut rest } => {
                 if batch.is_empty() {
@@ -121,6 +141,30 @@ impl Push {
             }
             Duty::Probe => {}
         }
+    }
+
+    /// Makes an errand of a batch's light origins, and one of its heavy ones.
+    fn weigh(
+        &mut self,
+        now: Micros,
+        plane: Plane,
+        batch: Batch,
+    ) -> impl Iterator<Item = Errand> + use<> {
+        let parts = self.links.weights.weigh(now, plane, batch).into_iter().zip([false, true]);
+        parts.filter_map(move |(batch, is_heavy)| {
+            Some(Errand { is_heavy, ..Errand::new(now, Goal::Abroad, plane, batch?) })
+        })
+    }
+
+    /// Does an exit's work.
+    pub(super) fn spread(
+        &mut self,
+        now: Micros,
+        plane: Plane,
+        batch: Batch,
+        directory: &Directory,
+    ) {
+        self.weigh(now, plane, batch).for_each(|errand| self.run(now, errand, directory));
     }
 
     fn enter(&mut self, now: Micros, plane: Plane, from: Address, batch: &[Fragment]) {
@@ -159,17 +203,25 @@ impl Push {
     }
 
     pub(super) fn resend(&mut self, now: Micros, lost: Vec<Errand>, directory: &Directory) {
-        let mut abroad = BTreeMap::new();
-        for errand in lost.into_iter().filter(|errand| now < errand.since + WORTH_RESENDING) {
+        worth_resending(now, lost).for_each(|errand| self.run(now, errand, directory));
+    }
+
+    /// Sends what may have been lost on its way to a region through another. Waiting to be sure would
+    /// take several round trips.
+    pub(super) fn hedge(&mut self, now: Micros, overdue: Vec<Errand>, directory: &Directory) {
+        for errand in worth_resending(now, overdue).filter(|errand| !errand.is_heavy) {
             if let Goal::Region(region) = &errand.goal {
-                let bytes: &mut usize = abroad.entry(region.clone()).or_default();
-                if *bytes >= MOST_RESENT_ABROAD {
-                    continue;
-                }
-                *bytes += size(&errand.batch);
+                let (abroad, links) = self.abroad(directory);
+                abroad.detour(now, std::slice::from_ref(region), &errand, links);
             }
-            self.run(now, errand, directory);
         }
+    }
+
+    /// Whether this node has others in its region, and can reach none of them.
+    fn is_cut_off_at_home(&self, directory: &Directory) -> bool {
+        let locals = &directory.regions()[directory.region()];
+        locals.len() > 1
+            && locals.iter().all(|it| *it == directory.me() || self.links.is_doubted(*it))
     }
 
     /// Takes an errand one hop, by the best way there is now.
@@ -187,8 +239,9 @@ impl Push {
                 self.assign(now, to, duty, errand.batch, fallback, directory);
             }
             Goal::Abroad => {
+                let home = self.is_cut_off_at_home(directory).then(|| directory.region());
                 let (abroad, links) = self.abroad(directory);
-                abroad.spread(now, errand, links);
+                abroad.spread(now, errand, home, links);
             }
             Goal::Region(region) => {
                 let (abroad, links) = self.abroad(directory);

@@ -43,7 +43,7 @@ impl Exits {
     }
 
     /// Picks a node to send `bytes` in all, and not one of `taken` if that can be helped.
-    pub fn choose<T>(
+    pub fn choose<T: Clone>(
         &mut self,
         now: Micros,
         (plane, bytes): (Plane, u64),

@@ -61,7 +61,7 @@ impl Push {
         let beat = Beat { plane: self.serving, tick_millis: (self.to_home.gap / MILLI) as u8 };
         self.arrivals.append(&mut self.with_home);
         for batch in self.to_home.take(now) {
-            let errand = Errand { goal: Goal::Home, plane: Plane::First, batch, since: now };
+            let errand = Errand::new(now, Goal::Home, Plane::First, batch);
             match self.helper(now, &nodes, &errand.batch, directory) {
                 Some(helper) => {
                     let others = nodes.iter().copied().filter(|addr| *addr != helper);

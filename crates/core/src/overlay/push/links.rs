@@ -10,9 +10,14 @@ use foldhash::HashMap;
 
 use super::abroad::UPLINK;
 use super::mending::{Receiving, Sending};
-use super::message::{Batch, Duty, Message, Offer, fits_datagrams, is_bulk, size};
+use super::message::{Batch, Duty, Message, Offer, Plane, fits_datagrams, is_bulk, size};
+use super::room::{JAMMED, QUEUED, RegionKey, Room, Rooms, Ways};
+use super::trust::Trust;
+use super::weights::{Weights, divide};
 use crate::ids::{Address, MILLI, Micros, SECOND};
+use crate::lane::Lane;
 use crate::overlay::smooth;
+use crate::txn::Fragment;
 
 /// Allowed for an answer beyond the round trip and the link's own unevenness.
 const SLACK: Micros = 50 * MILLI;
@@ -24,10 +29,6 @@ const MAX_JITTER: Micros = 300 * MILLI;
 const FAR: Micros = 300 * MILLI;
 /// A later answer is one to this address's previous process, or has lain with a frozen peer.
 const MAX_ROUND_TRIP: Micros = 5 * SECOND;
-/// An answer that takes this much longer than the quickest has waited in a queue.
-const QUEUED: Micros = 30 * MILLI;
-/// A link is jammed while answers take this much longer than the quickest, or do not come.
-const JAMMED: Micros = 250 * MILLI;
 /// What a jammed link to another region is still given: this many bytes, and as many again in this
 /// time. More would only wait in a queue, ahead of the pulls that bring each write just once.
 const TRICKLE: (u64, Micros) = (64 << 10, 4 * SECOND);
@@ -39,8 +40,29 @@ const ONE_WAY: Micros = 6 * SECOND;
 const RELEASE_SHARES: usize = 8;
 /// Such a link is asked to answer at least once in this many bytes, so that a jam shows early.
 const ASK_BYTES: usize = 32 << 10;
+/// Up to this many regions, a node asks as the first of the next two says, and otherwise as the second.
+const FEW_REGIONS: usize = 8;
+/// How often it asks where writes depend on one link or its room is in question, and the slack before it
+/// takes a detour. Seldom asks let a queue grow unseen, and a detour would add to that.
+const WATCHES: [Watch; 2] =
+    [Watch { gap: 40 * MILLI, slack: SLACK }, Watch { gap: 200 * MILLI, slack: 130 * MILLI }];
+const REMEMBERED_ASKS: usize = 32;
+/// On a thin link, a longer transaction would fill the queue by itself.
+const THIN_TXN_BYTES: u32 = 16 << 10;
+/// So would an origin of this weight, which is more than Larkspan's whole fleet has.
+const THIN_WEIGHT: u64 = 384 << 10;
+/// A link is given nothing more for its bulk lane once that is this far behind.
+const LONGEST_BACKLOG: Micros = 4 * SECOND;
+/// Tells an ask in that lane from others, by a time that is far too long ago.
+const BULK_ASK: u32 = 1 << 31;
 /// Timers fall on this grid, so that many share one wake-up.
 const GRID: Micros = 20 * MILLI;
+
+#[derive(Clone, Copy)]
+struct Watch {
+    gap: Micros,
+    slack: Micros,
+}
 
 /// Where a message goes, and whether that is in the sender's own labelled region.
 #[derive(Clone, Copy)]
@@ -53,6 +75,11 @@ struct Link<T> {
     near: bool,
     asked: Option<Micros>,
     bytes_since_ask: usize,
+    watch: Watch,
+    /// When the asks went that are later than the last to be answered. Only far links list them.
+    asks: VecDeque<Micros>,
+    /// When the ask went that is on its way in the bulk lane.
+    bulk_asked: Option<Micros>,
     /// While an answer is awaited: until when, and after how many asks.
     awaited: Option<(Micros, u8)>,
     /// What was sent since the last ask that was answered, and when.
@@ -67,6 +94,10 @@ struct Link<T> {
     /// The most that an answer has lately taken beyond `round_trip`.
     jitter: Micros,
     quickest: Micros,
+    /// What the last answer took beyond that.
+    last_queue: Micros,
+    ways: Ways,
+    trust: Trust,
     /// Since when every answer has been late, or has not come.
     late_since: Option<Micros>,
     /// When the first ask since the last answer went.
@@ -89,6 +120,9 @@ impl<T> Default for Link<T> {
             near: false,
             asked: None,
             bytes_since_ask: 0,
+            watch: WATCHES[0],
+            asks: VecDeque::new(),
+            bulk_asked: None,
             awaited: None,
             unconfirmed: VecDeque::new(),
             answered: false,
@@ -99,6 +133,9 @@ impl<T> Default for Link<T> {
             jitter: 0,
             tick_millis: 0,
             quickest: Micros::MAX,
+            last_queue: 0,
+            ways: Ways::default(),
+            trust: Trust::default(),
             late_since: None,
             unanswered_since: None,
             is_missed: false,
@@ -113,15 +150,30 @@ impl<T> Default for Link<T> {
 
 impl<T> Link<T> {
     /// Starts to wait for an answer, and returns until when.
-    fn wait(&mut self, now: Micros, tries: u8) -> Micros {
+    fn wait(&mut self, now: Micros, tries: u8, rooms: &Rooms) -> Micros {
         let round_trip = self.round_trip.unwrap_or(if self.near { 0 } else { FAR });
-        let due = (now + round_trip + self.jitter + SLACK).next_multiple_of(GRID);
+        let slack = match tries {
+            _ if rooms.any(self.ways, |it| it.is_congested(now)) => JAMMED,
+            1 => self.watch.slack,
+            _ => SLACK,
+        };
+        let due = (now + round_trip + self.jitter + slack).next_multiple_of(GRID);
         self.awaited = Some((due, tries));
         due
     }
 
-    fn is_ask_due(&self, now: Micros, duty: &Duty) -> bool {
-        self.bytes_since_ask >= ASK_BYTES || self.asked.is_none_or(|at| now >= at + duty.ask_gap())
+    fn is_ask_due(&self, now: Micros, duty: &Duty, rooms: &Rooms) -> bool {
+        let is_watched = duty.plane().is_some_and(|plane| {
+            !self.near
+                && (plane == Plane::First || rooms.any(self.ways, |it| it.is_in_question(now)))
+        });
+        let gap = if is_watched { self.watch.gap.min(duty.ask_gap()) } else { duty.ask_gap() };
+        self.bytes_since_ask >= ASK_BYTES || self.asked.is_none_or(|at| now >= at + gap)
+    }
+
+    /// Whether an ask has gone unanswered for longer than this link's answers take.
+    fn is_overdue(&self) -> bool {
+        self.awaited.is_some_and(|(_, tries)| tries > 1)
     }
 
     /// Whether a batch is worth sending. Repair brings one that is not.
@@ -144,6 +196,7 @@ impl<T> Link<T> {
 
     fn doubt(&mut self) -> impl Iterator<Item = T> {
         (self.doubted, self.answered, self.awaited) = (true, false, None);
+        self.bulk_asked = None;
         self.unconfirmed.drain(..).map(|(_, fallback)| fallback)
     }
 }
@@ -155,18 +208,44 @@ pub struct Links<T> {
     timers: BinaryHeap<Reverse<(Micros, Address)>>,
     /// What silent links have not taken, and when the next of it goes after all.
     withheld: BTreeMap<Address, (Micros, VecDeque<(Duty, Batch)>)>,
+    pub weights: Weights,
+    rooms: Rooms,
+    /// How many the fleet has.
+    pub regions: usize,
     me: Address,
     /// This node's own.
     pub offer: Offer,
     /// The tick that this node would like.
     pub tick_millis: u8,
+    /// Whether this node is in the middle of a long run of pulls over a full link.
+    pub is_behind: bool,
     pub out: Vec<(Address, Message)>,
 }
 
-impl<T> Links<T> {
+/// What some links have not confirmed.
+pub struct Unconfirmed<T> {
+    /// Their answers are overdue, so it should go another way too.
+    pub overdue: Vec<T>,
+    /// They are now doubted.
+    pub lost: Vec<T>,
+}
+
+impl<T: Clone> Links<T> {
     pub fn new(me: Address) -> Self {
-        let (links, timers, withheld, offer, out) = Default::default();
-        Self { links, timers, withheld, me, offer, tick_millis: 0, out }
+        let (links, timers, withheld, weights, rooms, offer, out) = Default::default();
+        Self {
+            links,
+            timers,
+            withheld,
+            weights,
+            rooms,
+            regions: 1,
+            me,
+            offer,
+            tick_millis: 0,
+            is_behind: false,
+            out,
+        }
     }
 
     /// The latest offer of a peer, or of this node.
@@ -190,6 +269,21 @@ impl<T> Links<T> {
     /// Whether the peer failed to answer, and has not answered since.
     pub fn is_doubted(&self, addr: Address) -> bool {
         self.links.get(&addr).is_some_and(|link| link.doubted)
+    }
+
+    /// Whether what is sent to a peer should go another way too: its answer is overdue, or the link has
+    /// lately failed.
+    pub fn is_shaky(&self, now: Micros, addr: Address) -> bool {
+        self.links.get(&addr).is_some_and(|link| link.is_overdue() || link.trust.is_lacking(now))
+    }
+
+    /// Whether the link to a peer has no room for other regions' work.
+    pub fn is_thin(&self, now: Micros, addr: Address) -> bool {
+        self.links.get(&addr).is_some_and(|link| self.rooms.any(link.ways, |it| it.is_thin(now)))
+    }
+
+    pub fn room(&self, region: RegionKey, plane: Plane) -> Option<&Room> {
+        self.rooms.get(region, plane)
     }
 
     /// The doubted peers, in no order, and whether writes go to each over a link that works one way.
@@ -219,12 +313,63 @@ impl<T> Links<T> {
         Some((usual + link.jitter).max(link.unanswered_since.map_or(0, |since| now - since)))
     }
 
+    /// Sends what the link has room for of a batch for another region. One that `is_heavy` takes only
+    /// the room that others leave.
+    pub fn send_abroad(
+        &mut self,
+        now: Micros,
+        (region, addr, duty): (RegionKey, Address, Duty),
+        (batch, is_heavy): (Batch, bool),
+        mut fallback: Option<T>,
+    ) {
+        let (to, link) = (Target { addr, near: false }, self.links.entry(addr).or_default());
+        let (is_spare, plane) = (duty.is_spare(&batch), duty.plane().unwrap_or(Plane::First));
+        let weight = |fragment: &_| self.weights.of(now, plane, fragment);
+        let room = self.rooms.get_mut(region, plane);
+        link.watch = WATCHES[usize::from(self.regions > FEW_REGIONS)];
+        (link.ways.region, link.ways.planes[plane as usize]) = (region, true);
+        let parts = if is_spare && !room.takes_spare(now) {
+            [None, None]
+        } else if room.is_thin(now) {
+            let [pushed, _] = divide(&batch, |it| weight(it) > room.limit());
+            let yields = |it: &Fragment| it.total > THIN_TXN_BYTES || weight(it) > THIN_WEIGHT;
+            pushed.map_or([None, None], |pushed| divide(&pushed, |it| is_heavy || yields(it)))
+        } else if is_heavy {
+            [None, Some(batch)]
+        } else {
+            [Some(batch), None]
+        };
+        let [light, heavy] = parts;
+        let heavy = heavy.filter(|_| !is_spare);
+        if light.is_none() && heavy.is_none() && link.is_ask_due(now, &duty, &self.rooms) {
+            return self.probe(now, to);
+        }
+        if let Some(batch) = light {
+            let lane = if is_spare { Lane::Spare } else { Lane::Datagram };
+            self.send_on(now, (to, Some(lane)), duty.clone(), batch, fallback.take());
+        }
+        if let Some(batch) = heavy {
+            self.send_on(now, (to, Some(Lane::Bulk)), duty, batch, fallback);
+        }
+    }
+
     pub fn send(&mut self, now: Micros, to: Target, duty: Duty, batch: Batch, fallback: Option<T>) {
+        self.send_on(now, (to, is_bulk(&batch).then_some(Lane::Bulk)), duty, batch, fallback);
+    }
+
+    fn send_on(
+        &mut self,
+        now: Micros,
+        (to, lane): (Target, Option<Lane>),
+        duty: Duty,
+        batch: Batch,
+        fallback: Option<T>,
+    ) {
         let link = self.links.entry(to.addr).or_default();
         link.near = to.near;
         link.is_needed |= link.doubted && !batch.is_empty();
         if !link.takes(now, &duty, &batch) {
-            let asks = link.is_ask_due(now, &duty);
+            let asks = link.is_ask_due(now, &duty, &self.rooms);
             if let Some(at) = link.one_way_at {
                 let (_, work) = self.withheld.entry(to.addr).or_insert((at, VecDeque::new()));
                 work.push_back((duty, batch));
@@ -234,31 +379,43 @@ impl<T> Links<T> {
             }
             return;
         }
-        if is_bulk(&batch) {
-            // It may wait long in its lane, so the ask goes by itself.
-            self.out.push((to.addr, Message::Work { ask: None, number: 0, duty, batch }));
+        if lane == Some(Lane::Bulk) {
+            // It may wait long in its lane, so its own ask shows only how far behind that is.
+            let is_new = !to.near && link.bulk_asked.is_none();
+            let ask = is_new.then(|| *link.bulk_asked.insert(now) as u32 ^ BULK_ASK);
+            self.out
+                .push((to.addr, Message::Work { ask, number: 0, duty, batch, lane, full: vec![] }));
             return self.send(now, to, Duty::Probe, Batch::default(), fallback);
         }
         link.bytes_since_ask += if to.near { 0 } else { size(&batch) };
-        let asks = link.is_ask_due(now, &duty);
+        let asks = link.is_ask_due(now, &duty, &self.rooms);
         if asks {
             (link.asked, link.bytes_since_ask) = (Some(now), 0);
             link.unanswered_since.get_or_insert(now);
             link.one_way_at.get_or_insert(now + ONE_WAY);
+            link.asks.extend((!to.near && link.asks.len() < REMEMBERED_ASKS).then_some(now));
         }
         if !link.doubted {
             link.unconfirmed.extend(fallback.map(|fallback| (now, fallback)));
             if asks && link.awaited.is_none() {
-                self.timers.push(Reverse((link.wait(now, 1), to.addr)));
+                self.timers.push(Reverse((link.wait(now, 1, &self.rooms), to.addr)));
             }
         }
-        let is_numbered = !matches!(duty, Duty::Probe) && fits_datagrams(&duty, &batch);
-        let number =
-            if is_numbered { link.sending.keep(now, duty.clone(), batch.clone()) } else { 0 };
-        self.out.push((
-            to.addr,
-            Message::Work { ask: asks.then_some(now as u32), number, duty, batch },
-        ));
+        let mut number = 0;
+        if !matches!(duty, Duty::Probe) && fits_datagrams(&duty, &batch) {
+            number = link.sending.keep(now, duty.clone(), batch.clone());
+            self.rooms.each(link.ways, Room::on_sent);
+        }
+        let ask = asks.then_some(now as u32);
+        let first =
+            (asks && link.ways.planes[0]).then(|| self.rooms.get(link.ways.region, Plane::First));
+        let full = Vec::from_iter(
+            first
+                .flatten()
+                .filter(|it| it.is_full(now))
+                .map(|it| (String::new(), it.is_overloaded())),
+        );
+        self.out.push((to.addr, Message::Work { ask, number, duty, batch, lane, full }));
     }
 
     /// Asks a peer for what its numbered batch shows to be missing.
@@ -269,11 +426,22 @@ impl<T> Links<T> {
 
     pub fn on_missing(&mut self, now: Micros, from: Address, numbers: &[u16]) {
         let Some(link) = self.links.get_mut(&from) else { return };
+        let news = numbers.iter().filter(|it| link.sending.is_news(**it)).count();
+        // The batch after the last that is missing has just made a round trip.
+        let shown_by = numbers.last().filter(|it| link.sending.is_news(**it));
+        let sent = shown_by.and_then(|it| link.sending.sent_at(it.wrapping_add(1)));
+        self.rooms.each(link.ways, |room| room.on_missed(now, news, sent.map(|at| now - at)));
         for &number in numbers {
+            // What a full link has dropped, it would drop again.
             if let Some((duty, batch)) =
                 link.sending.recall(now, number, link.round_trip.unwrap_or(0))
+                && !self.rooms.any(link.ways, |it| it.is_congested(now))
             {
-                self.out.push((from, Message::Work { ask: None, number, duty, batch }));
+                let lane = (!link.near && duty.is_spare(&batch)).then_some(Lane::Spare);
+                self.out.push((
+                    from,
+                    Message::Work { ask: None, number, duty, batch, lane, full: vec![] },
+                ));
             }
         }
     }
@@ -283,8 +451,8 @@ impl<T> Links<T> {
     }
 
     pub fn answer(&mut self, to: Address, ask: u32) {
-        self.out
-            .push((to, Message::Answer { ask, offer: self.offer, tick_millis: self.tick_millis }));
+        let Self { offer, tick_millis, is_behind, .. } = *self;
+        self.out.push((to, Message::Answer { ask, offer, tick_millis, is_behind }));
     }
 
     pub fn on_answer(
@@ -292,24 +460,50 @@ impl<T> Links<T> {
         now: Micros,
         from: Address,
         ask: u32,
-        (offer, tick_millis): (Offer, u8),
+        (offer, tick_millis, is_behind): (Offer, u8, bool),
     ) {
         self.leave_to_repair(from);
         let sample = Micros::from((now as u32).wrapping_sub(ask));
-        let Some(link) = self.links.get_mut(&from).filter(|_| sample <= MAX_ROUND_TRIP) else {
+        let Some(link) = self.links.get_mut(&from) else { return };
+        if link.bulk_asked.take_if(|at| *at as u32 ^ BULK_ASK == ask).is_some()
+            || sample > MAX_ROUND_TRIP
+        {
             return;
-        };
+        }
+        if link.bulk_asked.take_if(|at| now >= *at + LONGEST_BACKLOG).is_some() {
+            self.rooms.each(link.ways, |it| it.on_backlog(now));
+        }
+        let asked_at = now.saturating_sub(sample);
+        // A peer that only stood still answers the earliest asks first, and a full link loses asks too.
+        let was_out = link.doubted || link.awaited.is_some_and(|(_, tries)| tries >= TRIES);
+        let has_lost_asks = link.unanswered_since.is_some_and(|it| asked_at > it + 2 * SLACK);
+        let is_full = self.rooms.any(link.ways, |it| it.is_full(now));
+        if was_out && has_lost_asks && !link.near && !is_full {
+            link.trust.on_return(now);
+        }
+        self.rooms.each(link.ways, |room| {
+            room.on_answer(now, sample);
+            room.on_progress(now, is_behind);
+        });
+        link.quickest = link.quickest.min(sample);
+        let queue = sample - link.quickest;
         (link.answered, link.doubted, link.awaited, link.offer) = (true, false, None, offer);
-        (link.tick_millis, link.quickest) = (tick_millis, link.quickest.min(sample));
-        link.late_since = link.late_since.or(Some(now)).filter(|_| sample > link.quickest + QUEUED);
+        link.tick_millis = tick_millis;
+        link.late_since = link.late_since.or(Some(now)).filter(|_| queue > QUEUED);
         (link.unanswered_since, link.is_missed, link.is_needed) = (None, false, false);
-        if sample > link.quickest + JAMMED {
-            link.jammed_until = now + (sample - link.quickest).min(SECOND);
+        // One late answer may be to an ask that was lost, and sent again.
+        if std::mem::replace(&mut link.last_queue, queue).min(queue) > JAMMED {
+            link.jammed_until = now + queue.min(SECOND);
         }
         while link.unconfirmed.pop_front_if(|(sent, _)| *sent + sample <= now).is_some() {}
         let round_trip = smooth(link.round_trip, sample);
         link.jitter = (link.jitter - link.jitter / 16).max(sample - round_trip).min(MAX_JITTER);
         link.round_trip = Some(round_trip);
+        while link.asks.pop_front_if(|at| *at <= asked_at).is_some() {}
+        if let Some(&next) = link.asks.front() {
+            link.unanswered_since = Some(next);
+            self.timers.push(Reverse((link.wait(next, 1, &self.rooms), from)));
+        }
         self.drop_idle_timers();
     }
 
@@ -359,10 +553,10 @@ impl<T> Links<T> {
         }
     }
 
-    /// Asks again those who are late, and returns what the silent ones were given.
-    pub fn tick(&mut self, now: Micros) -> Vec<T> {
+    /// Asks again those who are late.
+    pub fn tick(&mut self, now: Micros) -> Unconfirmed<T> {
         self.release(now);
-        let mut lost = Vec::new();
+        let (mut overdue, mut lost) = (Vec::new(), Vec::new());
         while let Some(&Reverse((due, addr))) = self.timers.peek().filter(|next| next.0.0 <= now) {
             self.timers.pop();
             let Some(link) = self.links.get_mut(&addr) else { continue };
@@ -371,14 +565,17 @@ impl<T> Links<T> {
                 Some((_, TRIES..)) => lost.extend(link.doubt()),
                 Some((_, tries)) => {
                     link.late_since.get_or_insert(now);
-                    self.timers.push(Reverse((link.wait(now, tries + 1), addr)));
+                    if tries == 1 && !link.near {
+                        overdue.extend(link.unconfirmed.iter().map(|it| it.1.clone()));
+                    }
+                    self.timers.push(Reverse((link.wait(now, tries + 1, &self.rooms), addr)));
                     let near = link.near;
                     self.probe(now, Target { addr, near });
                 }
             }
         }
         self.drop_idle_timers();
-        lost
+        Unconfirmed { overdue, lost }
     }
 
     /// Spares the node a wake-up for an answer that has come.

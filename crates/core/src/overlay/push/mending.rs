@@ -18,6 +18,7 @@ struct Sent {
     number: u16,
     at: Micros,
     again_at: Option<Micros>,
+    is_missed: bool,
     duty: Duty,
     batch: Batch,
 }
@@ -37,8 +38,24 @@ impl Sending {
         if self.recent.len() == usize::from(KEPT) {
             self.recent.pop_front();
         }
-        self.recent.push_back(Sent { number: self.numbered, at: now, again_at: None, duty, batch });
+        self.recent.push_back(Sent {
+            number: self.numbered,
+            at: now,
+            again_at: None,
+            is_missed: false,
+            duty,
+            batch,
+        });
         self.numbered
+    }
+
+    /// Whether the peer has not asked for this batch before.
+    pub fn is_news(&self, number: u16) -> bool {
+        self.recent.iter().rfind(|sent| sent.number == number).is_some_and(|it| !it.is_missed)
+    }
+
+    pub fn sent_at(&self, number: u16) -> Option<Micros> {
+        self.recent.iter().rfind(|sent| sent.number == number).map(|sent| sent.at)
     }
 
     /// A batch that the peer has missed, unless it is gone or is already on its way again.
@@ -49,6 +66,7 @@ impl Sending {
         round_trip: Micros,
     ) -> Option<(Duty, Batch)> {
         let sent = self.recent.iter_mut().rfind(|sent| sent.number == number)?;
+        sent.is_missed = true;
         let is_on_its_way = sent.again_at.is_some_and(|at| now < at + round_trip);
         (now < sent.at + WORTH_MENDING && !is_on_its_way).then(|| {
             sent.again_at = Some(now);

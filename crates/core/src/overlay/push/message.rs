@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Address, MILLI, Micros};
-use crate::lane::{Lane, MAX_DATAGRAM_FRAME};
+use crate::lane::{Lane, MAX_DATAGRAM_FRAME, if_present};
 use crate::txn::Fragment;
 
 /// Small transactions, or one piece of a large one.
@@ -33,7 +33,7 @@ pub fn size(batch: &[Fragment]) -> usize {
 
 /// One of three paths between each pair of regions, through different nodes at both ends. An entry
 /// passes on what comes by a later plane only if the earlier ones fail to bring it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Plane {
     First,
     Second,
@@ -101,6 +101,14 @@ impl Duty {
             && !is_large(batch)
     }
 
+    /// The plane of a batch that goes to another region.
+    pub fn plane(&self) -> Option<Plane> {
+        match self {
+            Self::Share(plane) | Self::Enter(plane) | Self::Detour(plane, _) => Some(*plane),
+            Self::Spread(_) | Self::Down { .. } | Self::Probe => None,
+        }
+    }
+
     /// How often the receiver is asked whether it is alive. That is most often where many nodes
     /// wait behind a silent one and no other plane serves them.
     pub fn ask_gap(&self) -> Micros {
@@ -136,11 +144,22 @@ pub enum Message {
         number: u16,
         duty: Duty,
         batch: Batch,
+        /// How it travels, if its content does not say.
+        #[serde(skip)]
+        lane: Option<Lane>,
+        /// The regions whose links into the receiver's are full, and whether each leaves writes to pulls.
+        /// A far sender names its own, with an empty name. It must end its frame, since an empty list is left out.
+        #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "if_present")]
+        full: Vec<(String, bool)>,
     },
     Answer {
         ask: u32,
         offer: Offer,
         tick_millis: u8,
+        /// The sender is in the middle of a long run of pulls. It must end its frame, since `false` is
+        /// left out.
+        #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "if_present")]
+        is_behind: bool,
     },
     /// The numbers of batches that did not come.
     Missing(Vec<u16>),
@@ -155,8 +174,8 @@ impl Message {
 
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Work { batch, .. } if is_bulk(batch) => Lane::Bulk,
-            Self::Work { duty, batch, .. } if !fits_datagrams(duty, batch) => Lane::Live,
+            Self::Work { lane: Some(lane), .. } => *lane,
+            Self::Work { batch, .. } if is_large(batch) => Lane::Live,
             _ => Lane::Datagram,
         }
     }

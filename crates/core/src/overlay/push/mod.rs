@@ -12,21 +12,26 @@
 mod abroad;
 mod duties;
 mod exits;
+mod full_links;
 mod home;
 mod links;
 mod mending;
 mod message;
 mod queues;
+mod room;
 mod routes;
 mod timing;
 mod tree;
+mod trust;
+mod weights;
 
 use std::sync::Arc;
 
 use self::abroad::Abroad;
 use self::exits::Exits;
+use self::full_links::FullLinks;
 use self::home::Tail;
-use self::links::{Links, Target};
+use self::links::{Links, Target, Unconfirmed};
 pub use self::message::Message;
 use self::message::{Batch, Beat, Offer, PLANES, Plane, is_large};
 use self::queues::{Arrival, Batcher, Pacer, Served, Spares};
@@ -36,7 +41,7 @@ use self::timing::{
 };
 use super::directory::Directory;
 use super::members::Members;
-use super::{Health, Relay};
+use super::{FullLink, Health, Relay};
 use crate::ids::{Address, MILLI, Micros};
 use crate::txn::Fragment;
 
@@ -65,9 +70,19 @@ struct Errand {
     plane: Plane,
     batch: Batch,
     since: Micros,
+    /// Its origins send so much that it crosses once, in the room that others leave.
+    is_heavy: bool,
 }
 
 impl Errand {
+    fn new(now: Micros, goal: Goal, plane: Plane, batch: Batch) -> Self {
+        Self { goal, plane, batch, since: now, is_heavy: false }
+    }
+
+    fn cargo(&self) -> (Batch, bool) {
+        (self.batch.clone(), self.is_heavy)
+    }
+
     /// Whether the first plane carries the same batch.
     fn is_spare(&self) -> bool {
         self.plane != Plane::First && !is_large(&self.batch)
@@ -112,6 +127,7 @@ pub struct Push {
     home_busy_until: Micros,
     helper_turn: usize,
     tail: Tail,
+    full_links: FullLinks,
     arrivals: Vec<Arrival>,
     retries: Retries,
     review_at: Micros,
@@ -141,6 +157,7 @@ impl Push {
             home_busy_until: 0,
             helper_turn: 0,
             tail: Tail::default(),
+            full_links: FullLinks::default(),
             arrivals: Vec::new(),
             retries: Retries::default(),
             review_at: 0,
@@ -154,6 +171,7 @@ impl Push {
         let directory = &members.directory;
         (self.home, self.abroad, self.review_at) = (None, None, 0);
         self.own.gap = ORIGIN_GAP_PER_REGION * (directory.regions().len() as Micros - 1);
+        self.links.regions = directory.regions().len();
         self.links.retain(|addr| directory.is_member(addr));
         self.exits.retain(|addr| directory.is_member(addr));
     }
@@ -179,6 +197,10 @@ impl Push {
             Health::Behind | Health::Worn => Offer::Reluctant,
             Health::Well => Offer::Willing,
         };
+    }
+
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.links.is_behind = is_behind;
     }
 
     pub fn set_commit_time(&mut self, time: Micros) {
@@ -210,7 +232,7 @@ impl Push {
     pub fn on_message(&mut self, now: Micros, from: Address, message: Message, members: &Members) {
         let directory = &members.directory;
         match message {
-            Message::Work { ask, number, duty, batch } => {
+            Message::Work { ask, number, duty, batch, full, .. } => {
                 // A node without the roster cannot pass anything on, so it lets itself be doubted.
                 if let Some(ask) = ask.filter(|_| directory.is_listed()) {
                     self.links.answer(from, ask);
@@ -218,12 +240,15 @@ impl Push {
                 if number != 0 && directory.is_member(from) {
                     self.links.on_numbered(from, number);
                 }
+                if !full.is_empty() {
+                    self.on_full_links(now, from, full, directory);
+                }
                 // Duties never lead in a circle, so they need no check for repeats.
                 self.carry_out(now, from, duty, batch, directory);
                 self.release_spares(now);
             }
-            Message::Answer { ask, offer, tick_millis } => {
-                self.links.on_answer(now, from, ask, (offer, tick_millis));
+            Message::Answer { ask, offer, tick_millis, is_behind } => {
+                self.links.on_answer(now, from, ask, (offer, tick_millis, is_behind));
             }
             Message::Missing(numbers) => {
                 if directory.region_of(from) == Some(directory.region()) {
@@ -264,18 +289,19 @@ impl Push {
     pub fn tick(&mut self, now: Micros, members: &Members) {
         let directory = &members.directory;
         self.wall = members.clocks.wall(now);
-        let lost = self.links.tick(now);
+        let Unconfirmed { overdue, lost } = self.links.tick(now);
+        self.hedge(now, overdue, directory);
         self.resend(now, lost, directory);
         for batch in self.own.take(now) {
             self.originate(now, batch, directory);
         }
         for plane in PLANES {
             for batch in self.to_abroad[plane as usize].take(now) {
-                self.run(now, Errand { goal: Goal::Abroad, plane, batch, since: now }, directory);
+                self.spread(now, plane, batch, directory);
             }
         }
         while let Some((plane, batch)) = self.pacer.take(now, directory.regions().len() - 1) {
-            self.run(now, Errand { goal: Goal::Abroad, plane, batch, since: now }, directory);
+            self.spread(now, plane, batch, directory);
         }
         self.release_spares(now);
         self.serve_home(now, directory);
@@ -283,6 +309,7 @@ impl Push {
         if now >= self.review_at {
             self.review_at = now + REVIEW_GAP;
             self.review(now, directory);
+            self.links.weights.forget_idle(now);
         }
     }
 
@@ -320,7 +347,9 @@ impl Push {
         let is_exit = PLANES.map(|plane| {
             let mut terms = [&*home].into_iter().chain(&successor);
             let mut next = home.exits(plane).iter().filter(|addr| links.is_available(**addr));
+            // A first entry is asked for detours.
             now < exit_until[plane as usize]
+                || plane == Plane::First && first == Some(me)
                 || terms.any(|route| first_of(route.exits(plane), links) == Some(me))
                 || !home.is_small() && next.nth(1) == Some(&me)
         });
@@ -370,6 +399,19 @@ impl Push {
 
     pub fn take_arrivals(&mut self) -> impl Iterator<Item = Arrival> {
         self.arrivals.drain(..)
+    }
+
+    pub fn is_thin(&self, now: Micros, region: &str) -> bool {
+        let Some(route) = self.abroad.as_ref().and_then(|it| it.route_to(region)) else {
+            return false;
+        };
+        PLANES
+            .iter()
+            .any(|plane| self.links.room(route.key, *plane).is_some_and(|it| it.is_thin(now)))
+    }
+
+    pub fn take_full_links(&mut self) -> Vec<FullLink> {
+        std::mem::take(&mut self.full_links.heard)
     }
 
     pub fn take_open(&mut self) -> Option<Vec<Address>> {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use super::links::Links;
 use super::message::{PLANES, Plane};
+use super::room::RegionKey;
 use crate::ids::{Address, MILLI, Micros, SECOND};
 use crate::overlay::directory::{Directory, mix, scatter};
 
@@ -34,6 +35,9 @@ type Ranks = [Vec<Address>; PLANES.len()];
 pub enum Way {
     /// Through an entry that there is no reason to doubt.
     Open(Address),
+    /// Through an entry, over a link that may be failing. A batch that has no other copy should go
+    /// another way too.
+    Shaky(Address),
     /// Worth a try, but the batch should go another way too.
     Unlikely(Address),
 }
@@ -75,18 +79,19 @@ fn deal<K: Ord>(ranks: &mut Ranks, key: impl Fn(usize, Address) -> K) {
 }
 
 /// The first of a rank that is available, or else the first that is not doubted.
-pub fn first_of<T>(rank: &[Address], links: &Links<T>) -> Option<Address> {
+pub fn first_of<T: Clone>(rank: &[Address], links: &Links<T>) -> Option<Address> {
     let available = rank.iter().find(|addr| links.is_available(**addr));
     available.or_else(|| rank.iter().find(|addr| !links.is_doubted(**addr))).copied()
 }
 
 /// Those at the head of a rank that are not available.
-pub fn passed_over<'a, T>(rank: &'a [Address], links: &Links<T>) -> &'a [Address] {
+pub fn passed_over<'a, T: Clone>(rank: &'a [Address], links: &Links<T>) -> &'a [Address] {
     &rank[..rank.iter().take_while(|addr| !links.is_available(**addr)).count()]
 }
 
 pub struct Route {
     pub region: Arc<str>,
+    pub key: RegionKey,
     /// The region that this node is in.
     from: Arc<str>,
     entries: Ranks,
@@ -112,6 +117,7 @@ impl Route {
             entries: ranks(),
             exits: (from == region).then(ranks),
             from,
+            key: hash(&region),
             region,
             retries: Default::default(),
             valid: 0..0,
@@ -135,7 +141,7 @@ impl Route {
         if self.valid.contains(&wall) {
             return;
         }
-        let name = hash(&self.region);
+        let name = self.key;
         let time = wall.saturating_add(name % TERM);
         self.valid = wall..wall.saturating_add(STAGGER - time % STAGGER);
         // In a small region a change would move every plane at once, and relieve nobody.
@@ -166,7 +172,7 @@ impl Route {
     }
 
     /// The entries of the later planes, for all regions' writes.
-    pub fn spare_entries<T>(&self, links: &Links<T>) -> Vec<Address> {
+    pub fn spare_entries<T: Clone>(&self, links: &Links<T>) -> Vec<Address> {
         let ways = self.entries[1..]
             .iter()
             .flat_map(|rank| [Some(&rank[..]), rank.get(1..).filter(|_| self.is_halved())]);
@@ -192,33 +198,48 @@ impl Route {
         self.exits.as_ref().map_or(&[], |exits| &exits[plane as usize])
     }
 
-    pub fn entry<T>(&self, plane: Plane, links: &Links<T>) -> Option<Address> {
+    pub fn entry<T: Clone>(&self, plane: Plane, links: &Links<T>) -> Option<Address> {
         first_of(self.entries(plane), links)
     }
 
     /// Who would take over from the first entry.
-    pub fn understudy<T>(&self, links: &Links<T>) -> Option<Address> {
+    pub fn understudy<T: Clone>(&self, links: &Links<T>) -> Option<Address> {
         self.entries[0].iter().copied().filter(|addr| links.is_available(*addr)).nth(1)
     }
 
-    pub fn way<T>(&self, plane: Plane, links: &Links<T>) -> Way {
+    pub fn way<T: Clone>(&self, now: Micros, plane: Plane, links: &Links<T>) -> Way {
         let rank = self.entries(plane);
         let failed = rank.iter().take_while(|addr| links.is_doubted(**addr)).count();
         match first_of(rank, links) {
-            Some(entry) if failed < SUSPICIOUS || links.proven(entry).is_some() => Way::Open(entry),
-            Some(entry) => Way::Unlikely(entry),
+            Some(entry) if failed >= SUSPICIOUS && links.proven(entry).is_none() => {
+                Way::Unlikely(entry)
+            }
+            // An entry shares the distrust of those that it has replaced.
+            Some(entry)
+                if links.is_shaky(now, entry)
+                    || failed > 0 && links.proven(entry).is_none()
+                    || rank[..failed].iter().any(|it| links.is_shaky(now, *it)) =>
+            {
+                Way::Shaky(entry)
+            }
+            Some(entry) => Way::Open(entry),
             // This node may be the one that cannot hear.
             None => Way::Unlikely(rank[0]),
         }
     }
 
     /// An entry that was passed over and is due to be probed.
-    pub fn retry<T>(&mut self, now: Micros, plane: Plane, links: &Links<T>) -> Option<Address> {
+    pub fn retry<T: Clone>(
+        &mut self,
+        now: Micros,
+        plane: Plane,
+        links: &Links<T>,
+    ) -> Option<Address> {
         self.retries[plane as usize].pick(now, passed_over(&self.entries[plane as usize], links))
     }
 
     /// A plane's entry and its round trip, if it is known to answer.
-    pub fn proven<T>(&self, plane: Plane, links: &Links<T>) -> Option<(Address, Micros)> {
+    pub fn proven<T: Clone>(&self, plane: Plane, links: &Links<T>) -> Option<(Address, Micros)> {
         let entry = self.entry(plane, links)?;
         Some((entry, links.proven(entry)?))
     }

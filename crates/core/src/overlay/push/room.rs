@@ -1,0 +1,235 @@
+//! Judges how much room a link to another region has, by how late its answers come and by what it loses.
+//!
+//! All who send through one bottleneck see the same queue, so they act together without a word. Spare
+//! copies go first. If the link still overflows, origins are left to pulls, the heaviest first.
+//! `journal/full-links.md` has what other rules gave.
+
+use foldhash::HashMap;
+
+use super::message::{PLANES, Plane};
+use crate::ids::{MILLI, Micros, SECOND};
+
+/// An answer that takes this much longer than the quickest has waited in a queue.
+pub const QUEUED: Micros = 30 * MILLI;
+/// A queue stands once answers have been late for this long. Those that a stalled node gives all at
+/// once do not show one.
+const STANDING: Micros = 35 * MILLI;
+/// Bulk keeps a shorter queue than that. Spare copies do not return while one of this length has stood
+/// for this long, or they would take all of its room.
+const YIELDED: (Micros, Micros) = (15 * MILLI, 400 * MILLI);
+/// A link is jammed while answers take this much longer than the quickest, or do not come.
+pub const JAMMED: Micros = 250 * MILLI;
+/// The quickest answer counts for one or two of these, since a route may become longer.
+const EPOCH: Micros = 300 * SECOND;
+/// How long spare copies stay away after the first queue, the second, and so on. They then return
+/// over twice that time, so that the next queue grows slowly.
+const PAUSES: [Micros; 4] = [2 * SECOND, 8 * SECOND, 32 * SECOND, 64 * SECOND];
+/// A queue that comes later than this after they are all back counts as the first again.
+const FORGIVEN: Micros = 30 * SECOND;
+/// A link that has been full twice counts as thin for this long.
+const THIN: Micros = 600 * SECOND;
+/// Loss is judged over this many batches.
+const SAMPLE: u32 = 32;
+/// The percentages of lost batches that show a full link: with a queue, and without. Less is a poor
+/// link, where spare copies are what helps.
+const OVERFLOWING: [u32; 2] = [5, 50];
+/// Spare copies have long gone from a link that has overflowed for this long.
+const LASTING: Micros = 3 * SECOND;
+/// An overflow is over once it has not shown for this long.
+const RESPITE: Micros = SECOND;
+/// The weights up to which origins are still pushed, after each step of that.
+const LIMITS: [u64; 7] = [u64::MAX, 192 << 10, 64 << 10, 16 << 10, 4 << 10, 1 << 10, 0];
+const STEP: Micros = 400 * MILLI;
+/// How often the limit rises again, at first and at worst. That time doubles whenever it has risen in vain.
+const RISE: (Micros, Micros) = (500 * MILLI, 16 * SECOND);
+/// After a queue, silence is put down to it for this long, and not to a failure.
+const CONGESTED: Micros = 2 * SECOND;
+/// Pulls take about this long to bring what it has cost.
+const FULL: Micros = 10 * SECOND;
+
+/// Stands for a region's name.
+pub type RegionKey = u64;
+
+/// The room of each plane's way into each region. It outlasts a change of entries, which a full link
+/// itself brings about. But one slow entry says nothing about the other planes.
+#[derive(Default)]
+pub struct Rooms(HashMap<RegionKey, [Room; PLANES.len()]>);
+
+/// The ways that a link has been a part of.
+#[derive(Clone, Copy, Default)]
+pub struct Ways {
+    pub region: RegionKey,
+    pub planes: [bool; PLANES.len()],
+}
+
+impl Rooms {
+    pub fn get(&self, region: RegionKey, plane: Plane) -> Option<&Room> {
+        Some(&self.0.get(&region)?[plane as usize])
+    }
+
+    pub fn get_mut(&mut self, region: RegionKey, plane: Plane) -> &mut Room {
+        &mut self.0.entry(region).or_default()[plane as usize]
+    }
+
+    pub fn any(&self, ways: Ways, holds: impl Fn(&Room) -> bool) -> bool {
+        let rooms = ways.planes.contains(&true).then(|| self.0.get(&ways.region)).flatten();
+        rooms.into_iter().flatten().zip(ways.planes).any(|(room, is_used)| is_used && holds(room))
+    }
+
+    pub fn each(&mut self, ways: Ways, change: impl FnMut(&mut Room)) {
+        let rooms = ways.planes.contains(&true).then(|| self.0.get_mut(&ways.region)).flatten();
+        let used = rooms.into_iter().flatten().zip(ways.planes).filter(|it| it.1);
+        used.map(|it| it.0).for_each(change);
+    }
+}
+
+#[derive(Default)]
+pub struct Room {
+    /// The quickest answers of this epoch and the last, and when this one ends.
+    quickest: ([Option<Micros>; 2], Micros),
+    late_since: Option<Micros>,
+    /// The same for the queue that bulk keeps, with how many answers have shown it.
+    busy_since: Option<(Micros, u32)>,
+    /// When the link was last full, and which of the pauses followed.
+    full: Option<(Micros, usize)>,
+    /// The thousandths of a spare copy that may go.
+    credit: u64,
+    /// The batches that were sent since loss was last judged, and those that were missed.
+    sample: (u32, u32),
+    is_losing: bool,
+    /// When it began to overflow, and when it last did.
+    overflow: Option<(Micros, Micros)>,
+    /// The place in [`LIMITS`], and since when there has been no reason to stay there.
+    step: (usize, Micros),
+    /// When the limit last rose, and how often it has had to fall again.
+    relapses: (Option<Micros>, u32),
+}
+
+impl Room {
+    pub fn on_sent(&mut self) {
+        self.sample.0 += 1;
+    }
+
+    /// So many batches did not arrive. News of that may itself show a round trip.
+    pub fn on_missed(&mut self, now: Micros, count: usize, round_trip: Option<Micros>) {
+        self.sample.1 += count as u32;
+        round_trip.into_iter().for_each(|it| self.on_answer(now, it));
+    }
+
+    pub fn on_answer(&mut self, now: Micros, round_trip: Micros) {
+        let ([this, last], ends) = &mut self.quickest;
+        if now >= *ends {
+            (*last, *ends) = (this.take(), now + EPOCH);
+        }
+        let this = *this.insert(this.map_or(round_trip, |it| it.min(round_trip)));
+        let queue = round_trip - last.map_or(this, |it| it.min(this));
+        self.late_since = self.late_since.or(Some(now)).filter(|_| queue > QUEUED);
+
+        let is_queued = self.is_queued(now);
+        let has_queue = is_queued || queue > QUEUED && self.is_congested(now);
+        if let (sent @ SAMPLE.., missed) = self.sample {
+            self.is_losing = 100 * missed >= sent * OVERFLOWING[usize::from(!has_queue)];
+            self.sample = (0, 0);
+        } else if queue <= QUEUED && self.sample.1 == 0 {
+            self.is_losing = false;
+        }
+        let (since, answers) = self.busy_since.unwrap_or((now, 0));
+        self.busy_since = (queue > YIELDED.0).then_some((since, answers + 1));
+        let is_busy = queue > YIELDED.0 && answers >= 2 && now >= since + YIELDED.1;
+        if is_queued || self.is_losing || is_busy && self.share(now) < 1000 {
+            self.on_full(now);
+        }
+        self.overflow.take_if(|(_, last)| now > *last + RESPITE);
+        if self.is_losing || is_queued && queue > JAMMED {
+            let since = self.overflow.map_or(now, |(since, _)| since);
+            self.overflow = Some((since, now));
+            if now >= since + LASTING && now >= self.step.1 + STEP {
+                self.fall_to(now, (self.step.0 + 1).min(LIMITS.len() - 1));
+            }
+        }
+    }
+
+    fn on_full(&mut self, now: Micros) {
+        let pause = match self.full {
+            Some((at, pause)) if now < at + PAUSES[pause] => pause,
+            Some((at, pause)) if now < at + 3 * PAUSES[pause] + FORGIVEN => pause + 1,
+            _ => 0,
+        };
+        self.full = Some((now, pause.min(PAUSES.len() - 1)));
+    }
+
+    fn fall_to(&mut self, now: Micros, step: usize) {
+        if let Some(rose_at) = self.relapses.0.take() {
+            self.relapses.1 = if now < rose_at + FORGIVEN { self.relapses.1 + 1 } else { 0 };
+        }
+        self.step = (step, now);
+    }
+
+    /// The entry says whether its region is far behind. Pushes are of no use to it until it has caught up.
+    pub fn on_progress(&mut self, now: Micros, is_behind: bool) {
+        let (step, since) = self.step;
+        if is_behind && self.overflow.is_none() {
+            self.step.1 = now;
+        } else if step > 0
+            && self.overflow.is_none()
+            && now >= since + (RISE.0 << self.relapses.1.min(8)).min(RISE.1)
+        {
+            (self.step, self.relapses.0) = ((step - 1, now), Some(now));
+        }
+    }
+
+    /// The link carries small writes, but what was left to fill the rest of it falls ever further behind.
+    pub fn on_backlog(&mut self, now: Micros) {
+        self.on_full(now);
+        self.fall_to(now, self.step.0.max(1));
+    }
+
+    /// Whether pulls would have to share it with care.
+    pub fn is_full(&self, now: Micros) -> bool {
+        self.is_overloaded() || self.full.is_some_and(|(at, _)| now < at + FULL)
+    }
+
+    /// Whether it was full a moment ago, or may be filling. More copies would then only make things worse.
+    pub fn is_congested(&self, now: Micros) -> bool {
+        self.full.is_some_and(|(at, _)| now < at + CONGESTED)
+            || self.late_since.is_some_and(|since| now < since + JAMMED)
+    }
+
+    fn is_queued(&self, now: Micros) -> bool {
+        self.late_since.is_some_and(|since| now >= since + STANDING)
+    }
+
+    /// Whether its next answer is wanted soon: the last was late, or spare copies are on their way back.
+    pub fn is_in_question(&self, now: Micros) -> bool {
+        self.late_since.is_some() && !self.is_queued(now) || (1..1000).contains(&self.share(now))
+    }
+
+    /// Whether it has lately been full, and so would be again with more than small writes.
+    pub fn is_thin(&self, now: Micros) -> bool {
+        let memory = |pause| if pause == 0 { 3 * PAUSES[0] } else { THIN };
+        self.is_overloaded() || self.full.is_some_and(|(at, pause)| now < at + memory(pause))
+    }
+
+    /// Whether some origins' writes are not pushed at all.
+    pub fn is_overloaded(&self) -> bool {
+        self.step.0 > 0
+    }
+
+    /// The weight over which an origin is left to pulls.
+    pub fn limit(&self) -> u64 {
+        LIMITS[self.step.0]
+    }
+
+    /// The thousandths of the spare copies that go.
+    fn share(&self, now: Micros) -> u64 {
+        let share = |(at, pause): (Micros, usize)| {
+            now.saturating_sub(at + PAUSES[pause]) * 500 / PAUSES[pause]
+        };
+        self.full.map_or(1000, share).min(1000)
+    }
+
+    pub fn takes_spare(&mut self, now: Micros) -> bool {
+        self.credit += self.share(now);
+        self.credit.checked_sub(1000).map(|left| self.credit = left).is_some()
+    }
+}

@@ -1,0 +1,65 @@
+//! Nine nodes in three regions at Larkspan's rate, one of them behind a bad link.
+
+use clap::Parser;
+use meshrow_traffic::{Report, Setup, run};
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    setup: Setup,
+}
+
+fn play(arguments: &str) -> Report {
+    let fleet = "traffic --nodes 9 --regions 3 --rows 40000".split(' ');
+    run(&Arguments::parse_from(fleet.chain(arguments.split(' '))).setup)
+}
+
+fn p99_over_bad_links(report: &Report) -> f64 {
+    assert_eq!(report.missing, 0, "{report:?}");
+    report.lag_over_bad_links[1].unwrap()
+}
+
+#[test]
+fn a_link_that_cannot_carry_three_copies_sheds_spare_ones_in_time() {
+    let report = play("--scenario thin --room 2.7 --seconds 10");
+    assert!(p99_over_bad_links(&report) <= 250.0, "{report:?}");
+}
+
+#[test]
+fn a_link_with_little_room_beyond_one_copy_is_prompt_again_soon_after_it_narrows() {
+    let report = play("--scenario thin --room 1.3 --settle 6 --seconds 18");
+    assert!(p99_over_bad_links(&report) <= 250.0, "{report:?}");
+}
+
+#[test]
+fn one_nodes_load_crosses_a_thin_link_once_and_delays_no_other_origin() {
+    // It takes the link about 11 s, so a second copy would not be through by the end.
+    let report = play("--scenario thin-load --room 3.5 --large-mb 4 --seconds 16");
+    assert!(p99_over_bad_links(&report) <= 250.0, "{report:?}");
+    assert!(report.snapshots == 0 && report.copies_into_region < 2.0, "{report:?}");
+}
+
+#[test]
+fn a_link_that_cannot_carry_one_copy_is_used_for_one() {
+    let report = play("--scenario thin --room 0.8 --seconds 16");
+    assert!(report.snapshots == 0 && report.lag_over_bad_links[0] < Some(6000.0), "{report:?}");
+}
+
+#[test]
+fn a_flapping_link_is_no_worse_than_a_dead_one() {
+    let [flapping, dead] = ["flapping", "triangle"]
+        .map(|it| play(&format!("--scenario {it} --settle 2 --seconds 14")).lag_max.unwrap());
+    assert!(flapping * 4 <= dead * 5, "{flapping} ms against {dead}");
+}
+
+#[test]
+fn writes_go_round_a_cut_as_it_begins() {
+    let report = play("--scenario triangle --seconds 5");
+    assert!(report.lag_max.is_some_and(|lag| lag <= 400), "{report:?}");
+}
+
+#[test]
+fn a_node_that_reaches_one_far_peer_delays_no_other() {
+    let report = play("--scenario half-cut --settle 3 --seconds 9");
+    assert!(report.lag_p99.unwrap() * 10 <= report.floor_p99.unwrap() * 11, "{report:?}");
+}

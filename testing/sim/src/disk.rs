@@ -26,6 +26,8 @@ pub struct Disk {
     pub log: VecDeque<Txn>,
     pub file: File,
     pub vote: Option<Vote>,
+    /// What it has accepted of a leader.
+    pub bundles: Vec<std::sync::Arc<meshrow_core::term::Bundle>>,
     pub stranded: BTreeSet<HlcTimestamp>,
     pub past: Past,
 }

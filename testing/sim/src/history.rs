@@ -126,6 +126,7 @@ pub struct History {
     /// A machine has lost its disk, or run on another.
     pub has_other_disks: bool,
     pub acceptances: Vec<Acceptance>,
+    pub claims: crate::world::claims::Claims,
     pub spread: crate::world::spread::Spread,
     pub leaves: crate::world::leaving::Leaves,
     pub wellness: crate::world::silence::Wellness,

@@ -26,6 +26,7 @@ impl World {
         // Newcomers that waited for force join now, and may leave members of their own behind.
         self.await_that(Check::Converges, CONVERGE_WITHIN, Self::divergence)?;
         self.retire_the_absent()?;
+        self.check_claims()?;
         self.await_that(Check::Pruning, PRUNE_WITHIN, |w| {
             w.leftovers().or_else(|| w.divergence())
         })?;

@@ -18,6 +18,8 @@ pub enum Check {
     OneSchema,
     Local,
     NoStaleAnswers,
+    /// Claims have one order, which agrees with real time, and a healed fleet decides them.
+    Linearizable,
     /// A token is held exactly where its write is.
     Tokens,
     /// A decree's reply is true, and a healed fleet can pass one.

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::{FleetState, Origin};
-use crate::bundle::{Handover, Term};
+use crate::bundle::{Bundle, Handover, Term};
 use crate::control::Decree;
 use crate::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 use crate::txn::Txn;
@@ -46,6 +46,11 @@ impl FleetState {
     /// How many bundles of the open term this node holds.
     pub fn slot(&self) -> u64 {
         self.term().map_or(0, |term| self.version(term.id))
+    }
+
+    /// Whether an acceptor must still keep this bundle.
+    pub fn lacks_bundle(&self, bundle: &Bundle) -> bool {
+        self.is_open_term(bundle.term()) && bundle.slot > self.slot()
     }
 
     /// See [`Ground::is_broken`](crate::term::Ground::is_broken).

@@ -28,11 +28,7 @@ pub fn load(dir: &Directory, held: &FleetState) -> Result<Vec<Arc<Bundle>>, Erro
         let body = rest.split_off(..length as usize).filter(|it| crc32fast::hash(it) == crc)?;
         postcard::from_bytes(body).ok()
     });
-    Ok(records.filter(|it: &Arc<Bundle>| is_needed(it, held)).collect())
-}
-
-fn is_needed(bundle: &Bundle, held: &FleetState) -> bool {
-    held.term().is_some_and(|it| it.id == bundle.term()) && bundle.slot > held.slot()
+    Ok(records.filter(|it: &Arc<Bundle>| held.lacks_bundle(it)).collect())
 }
 
 fn records(bundles: &[Arc<Bundle>]) -> Result<Vec<u8>, Error> {
@@ -87,7 +83,7 @@ pub fn run(
         std::iter::once(first).chain(saves.try_iter()).collect::<Option<Vec<_>>>()
     }) {
         let committed = run.shared.committed.lock();
-        kept.retain(|it| is_needed(it, &committed.fleet_state));
+        kept.retain(|it| committed.fleet_state.lacks_bundle(it));
         drop(committed);
         kept.extend_from_slice(&new);
         let (outcome, last) = (saved.add(&new, &kept), &new[new.len() - 1]);

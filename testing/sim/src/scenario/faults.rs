@@ -115,6 +115,13 @@ pub fn has_previews(seed: u64) -> bool {
     (900_000_000..950_000_000).contains(&(seed % 1_000_000_000))
 }
 
+/// In another part of each, from here on, clients use a linearizable table too.
+pub const CLAIMS_FROM: u64 = 700_000_000;
+
+pub fn has_claims(seed: u64) -> bool {
+    (CLAIMS_FROM..800_000_000).contains(&(seed % 1_000_000_000))
+}
+
 /// Seeds from here on also stage late writes, which chance alone brings to one seed in 500.
 pub const LATE_WRITES_FROM: u64 = 1_000_000_000;
 /// Seeds from here on stage trouble among the voters instead, which chance brings to one in 10,000.

@@ -18,8 +18,8 @@ use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::Region;
 
 pub use self::faults::{
-    BRANCHES_FROM, CHURN_FROM, DEPARTURES_FROM, EVICTIONS_FROM, GUARANTORS_FROM, LATE_WRITES_FROM,
-    MINORITIES_FROM, MOVES_FROM, VOTER_TROUBLE_FROM, fault_names,
+    BRANCHES_FROM, CHURN_FROM, CLAIMS_FROM, DEPARTURES_FROM, EVICTIONS_FROM, GUARANTORS_FROM,
+    LATE_WRITES_FROM, MINORITIES_FROM, MOVES_FROM, VOTER_TROUBLE_FROM, fault_names,
 };
 use self::faults::{Fault, Undo};
 use crate::disk::Disk;
@@ -57,6 +57,8 @@ struct Scenario {
     unreliable: Host,
     longest_fault: Micros,
     keys: i64,
+    /// The mean time between two requests to the linearizable table, if there is one.
+    claim_gap: Option<Micros>,
 }
 
 /// Runs one seed from founding to the last check.
@@ -130,6 +132,7 @@ impl Scenario {
             unreliable: (anchor + rng.usize(1..size)) % size,
             longest_fault: pick(&mut rng, &[2, 8, 30]) * SECOND,
             keys: pick(&mut rng, &[2, 6, 20]),
+            claim_gap: faults::has_claims(seed).then(|| pick(&mut rng, &[60, 300, 2000]) * MILLI),
             rng,
         }
     }
@@ -169,6 +172,10 @@ impl Scenario {
     fn step(&mut self) -> Result<(), Violation> {
         while let Some(undo) = self.undo.next_until(self.world.now()) {
             self.end(undo);
+        }
+        if self.claim_gap.is_some_and(|gap| self.rng.u64(..gap) < STEP) {
+            let host = self.any_host();
+            self.world.claim(host, self.rng.u8(..3) > 0);
         }
         self.world.run(STEP)
     }

@@ -422,9 +422,10 @@ impl World {
             let (disk, Some(run)) = (self.disk(host), &self.machines[host].run) else {
                 return Some(format!("n{host} is not running"));
             };
+            let terms = usize::from(disk.fleet_state.term().is_some());
             let sizes = [
                 ("row versions", disk.tables.versions.len(), 0),
-                ("origins", disk.fleet_state.origins().len(), living.len()),
+                ("origins", disk.fleet_state.origins().len(), living.len() + terms),
                 ("members", disk.fleet_state.unretired().count(), living.len()),
                 ("suspended members", disk.fleet_state.suspended().count(), 0),
                 ("notices", usize::from(disk.fleet_state.has_leavers()), 0),

@@ -13,6 +13,7 @@ use meshrow_core::txn::{Fragment, Txn};
 use meshrow_core::wire::{Envelope, Message, Standing};
 
 use super::checks::Startup;
+use super::claims::Leading;
 use super::transfer::{Chore, Snapshots};
 use super::writer::{Job, Jobs};
 use super::{Happening, Step, World, address, host_at, trace};
@@ -42,6 +43,7 @@ pub struct Run {
     pub forcing: bool,
     pub snapshots: Snapshots,
     pub startup: Startup,
+    pub leading: Leading,
     pub started: Micros,
     tick_at: Micros,
     busy_ticks: u32,
@@ -89,7 +91,11 @@ impl World {
             seed: self.rng.u64(..),
         };
         let author = Author::new(origin).after(boot.assurance.whole_run(&boot.fleet_state));
+        let leading = Leading::default();
+        let author = author.following(leading.has_claimed.clone());
         let mut engine = Engine::new(boot, Now { steady: 0, wall: self.wall(host) });
+        let saved = disk.bundles.iter().filter(|it| disk.fleet_state.lacks_bundle(it));
+        engine.recall_bundles(saved.cloned().collect());
         engine.recall_doubt(0, self.machines[host].doubt);
         self.machines[host].run = Some(Run {
             origin,
@@ -106,6 +112,7 @@ impl World {
             forcing: false,
             snapshots: Snapshots::new(disk.member, origin.0),
             startup: self.startup(host),
+            leading,
             started: self.now(),
             tick_at: Micros::MAX,
             busy_ticks: 0,
@@ -193,6 +200,7 @@ impl World {
             Step::Tick(_) => {}
             Step::JoinAnew(member) => self.join_anew(host, member),
             Step::Prepared => self.on_prepared(host),
+            Step::SaveBundle(bundle) => self.save_bundle(host, bundle),
             Step::Sync => self.sync(host),
             Step::Prune => self.prune(host),
             Step::Left => self.on_left(host),
@@ -303,7 +311,7 @@ impl World {
                 self.begin_transfer(host, donors, expelled, site)
             }
             Action::KeepBack(txns) => self.run_mut(host).jobs.keep_back(txns),
-            Action::Term(task) => unreachable!("no client asks for {task:?}"),
+            Action::Term(task) => self.on_term_task(host, task),
             Action::MayPrune(may) => {
                 self.run_mut(host).jobs.puts_off_pruning = !may;
                 self.later(host, HANDOFF, Step::Prune);

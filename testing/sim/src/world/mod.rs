@@ -2,6 +2,7 @@
 
 mod admission;
 mod checks;
+pub(crate) mod claims;
 mod clients;
 mod eviction;
 mod faults;
@@ -173,6 +174,7 @@ enum Step {
     Engine(Event),
     Tick(Micros),
     Sync,
+    SaveBundle(std::sync::Arc<meshrow_core::term::Bundle>),
     Prepared,
     JoinAnew(Option<MemberId>),
     Prune,

@@ -399,7 +399,8 @@ impl World {
             self.check_decree(host, decree);
         }
         let disk = self.disk(host);
-        if txn.control().is_some() && disk.fleet_state.prunable() > disk.tables.pruned {
+        let may_allow_more = txn.control().is_some() || txn.sealed_by_bundle().is_some();
+        if may_allow_more && disk.fleet_state.prunable() > disk.tables.pruned {
             let delay = self.rng.u64(..SECOND);
             self.later(host, delay, Step::Prune);
         }

@@ -59,6 +59,15 @@ fn random_faults_break_no_promise_and_reach_the_rare_paths() {
 }
 
 #[test]
+fn random_faults_leave_claims_linearizable() {
+    let paths =
+        ["claim: decided", "claim: read", "claim: refused", "claim: in doubt", "decree: term"];
+    assert_sound(scenario::CLAIMS_FROM, 60, &paths);
+    assert_sound(scenario::VOTER_TROUBLE_FROM + scenario::CLAIMS_FROM, 10, &paths);
+    assert_sound(scenario::CHURN_FROM + scenario::CLAIMS_FROM, 10, &paths);
+}
+
+#[test]
 fn late_writes_break_no_promise() {
     assert_sound(scenario::LATE_WRITES_FROM, 40, &["writes stranded"]);
 }

@@ -221,7 +221,11 @@ impl Disk {
         let is_blind = after.is_empty() && blind::is_blind(&request);
         let source = self.shared.source_of(&request);
         let key = key.map(|key| key.map(|it| it.with_after(&after)));
-        let terms = key.map(|key| Terms { key, after, is_blind, source, fence: None });
+        let Shared { evaluators, wants_evaluations, options, .. } = &*self.shared;
+        let is_wanted = matches!(work, Work::Client(..)) && wants_evaluations.load(Relaxed);
+        let evaluation = is_wanted.then(|| evaluators.evaluate(&request, &options.limits));
+        let evaluation = evaluation.flatten().map(Box::new);
+        let terms = key.map(|key| Terms { key, after, is_blind, source, fence: None, evaluation });
         let queued = terms.and_then(|terms| self.shared.submit(work, terms));
         async move {
             let (answer, _request) = (queued?, request);

@@ -77,7 +77,7 @@ pub use sql::caller::refused;
 pub use sql::caller::{Caller, Grants, Role, Tables};
 pub use sql::describe::{Describer, Description};
 pub use sql::forwarded::{Decision, Forwarded, MAX_FORWARDED_BYTES};
-pub use sql::keyed::ChangedKeys;
+pub use sql::keyed::{ChangedKeys, Evaluation, Evaluators};
 pub use sql::leases::{check_leases, judge_leases_by};
 pub use sql::limits::{Limits, MAX_ROW_BYTES, MAX_STATEMENT_BYTES, max_value_bytes};
 pub use sql::members::{MEMBERS_TABLE, MemberRow, members, pin_members, set_members};

@@ -41,6 +41,10 @@ pub trait Storage {
         write: Self::Write,
         replies: &mut Vec<Self::Reply>,
     ) -> Result<Option<Txn>, Self::Error>;
+    /// Does any work that the last writes have put off, and says whether there was some.
+    fn finish_writes(&mut self) -> Result<bool, Self::Error> {
+        Ok(false)
+    }
     /// The cost to charge for the job that has just taken `time`.
     fn cost(&mut self, time: Duration) -> Duration {
         time
@@ -172,6 +176,9 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
     });
     while let Some(job) = next {
         let is_client = matches!(job, Job::Write(_));
+        if !is_client {
+            since = finish_writes(storage, since)?;
+        }
         let before = batch.txns.len();
         match job {
             Job::Write(write) => {
@@ -211,8 +218,20 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
         });
         since = now;
     }
+    finish_writes(storage, since)?;
     storage.schedule(Schedule::on_filled);
     Ok(())
+}
+
+/// Charges the clients with that work, and gives the time at its end.
+fn finish_writes<S: Storage>(storage: &mut S, since: Duration) -> Result<Duration, S::Error> {
+    if !storage.finish_writes()? {
+        return Ok(since);
+    }
+    let now = storage.now();
+    let cost = storage.cost(now - since);
+    storage.schedule(|schedule| schedule.charge(now, true, cost));
+    Ok(now)
 }
 
 fn apply<S: Storage>(

@@ -38,6 +38,9 @@ pub struct Schedule<W> {
     clients: Clients<W>,
     /// Writes that go before every other job.
     first: VecDeque<W>,
+    /// See [`push_again`](Self::push_again), and whether they are running.
+    again: VecDeque<W>,
+    are_again_due: bool,
     /// Writes that wait for [`release`](Self::release).
     held: Vec<W>,
     write_bytes: usize,
@@ -66,6 +69,8 @@ impl<W> Default for Schedule<W> {
         Self {
             clients: Clients::default(),
             first: VecDeque::new(),
+            again: VecDeque::new(),
+            are_again_due: false,
             held: Vec::new(),
             write_bytes: 0,
             replication: VecDeque::new(),
@@ -85,7 +90,11 @@ impl<W> Default for Schedule<W> {
 
 impl<W: Write> Schedule<W> {
     pub fn jobs(&self) -> usize {
-        self.clients.len() + self.first.len() + self.replication.len() + self.large.jobs()
+        self.writes() + self.replication.len() + self.large.jobs()
+    }
+
+    fn writes(&self) -> usize {
+        self.clients.len() + self.first.len() + self.again.len()
     }
 
     /// Whether a job waits that anyone would miss. Reports and seals only let tombstones go sooner.
@@ -105,7 +114,9 @@ impl<W: Write> Schedule<W> {
 
     /// Whether no job could run but clients' writes that have yet to have a turn.
     pub fn has_only_new_writes(&self) -> bool {
-        self.first.is_empty() && self.replication.is_empty() && !self.large.is_prepared()
+        self.writes() == self.clients.len()
+            && self.replication.is_empty()
+            && !self.large.is_prepared()
     }
 
     /// Whether all jobs wait for a large transaction that is being prepared.
@@ -122,7 +133,7 @@ impl<W: Write> Schedule<W> {
 
     /// Gives the write back if too many are waiting.
     pub fn push_write(&mut self, write: W) -> Result<(), W> {
-        let count = self.clients.len() + self.first.len() + self.held.len();
+        let count = self.writes() + self.held.len();
         let eighths = if self.clients.is_heavy(&write) { 7 } else { 8 };
         let is_full = count >= MAX_WRITES / 8 * eighths
             || count > 0 && self.write_bytes + write.size() > MAX_WRITE_BYTES / 8 * eighths;
@@ -137,6 +148,16 @@ impl<W: Write> Schedule<W> {
     /// Has a write that has had its turn already go before every other job.
     pub fn push_first(&mut self, write: W) {
         self.first.push_back(write);
+    }
+
+    /// The same for a write that is cheaper together with others like it. They all go first once the batch has no
+    /// other job, or else in the next.
+    pub fn push_again(&mut self, write: W) {
+        self.again.push_back(write);
+    }
+
+    fn has_again(&self) -> bool {
+        !self.again.is_empty() && self.reserving.is_none()
     }
 
     pub fn has_first(&self) -> bool {
@@ -166,7 +187,12 @@ impl<W: Write> Schedule<W> {
     /// Removes all writes, so that they can be refused.
     pub fn take_writes(&mut self) -> Vec<W> {
         self.write_bytes = 0;
-        self.first.drain(..).chain(self.held.drain(..)).chain(self.clients.drain()).collect()
+        self.first
+            .drain(..)
+            .chain(self.again.drain(..))
+            .chain(self.held.drain(..))
+            .chain(self.clients.drain())
+            .collect()
     }
 
     /// Takes the engine's word on how far the fleet is behind this node's writes.
@@ -180,6 +206,7 @@ impl<W: Write> Schedule<W> {
         self.advance(now);
         let may_run = |(claim, _)| claim != Claim::Spare || self.pace.allows_more();
         !self.first.is_empty()
+            || self.has_again()
             || !self.replication.is_empty()
             || self.large.is_prepared()
             || self.next_client().is_some_and(may_run)
@@ -219,6 +246,7 @@ impl<W: Write> Schedule<W> {
 
     /// A batch has taken its last job.
     pub(super) fn on_filled(&mut self) {
+        self.are_again_due = !self.again.is_empty();
         let is_behind = self.has_next(self.now);
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(self.now));
     }
@@ -239,6 +267,12 @@ impl<W: Write> Schedule<W> {
             self.clients.note_running(&write);
             return Some(Job::Write(write));
         }
+        if self.are_again_due && self.has_again() {
+            let write = self.again.pop_front()?;
+            self.are_again_due = !self.again.is_empty();
+            self.clients.note_again(&write, self.now);
+            return Some(Job::Write(write));
+        }
         let next = self.next_client();
         if self.is_clients_turn(next.map(|(claim, _)| claim)) {
             let write = self.clients.pop(next?)?;
@@ -246,7 +280,10 @@ impl<W: Write> Schedule<W> {
             return Some(Job::Write(write));
         }
         let is_wanted = |job: &mut Replication| long_too || !job.is_long();
-        let job = self.replication.pop_front_if(is_wanted)?;
+        let Some(job) = self.replication.pop_front_if(is_wanted) else {
+            self.are_again_due = self.has_again();
+            return if self.are_again_due { self.next(long_too) } else { None };
+        };
         self.large.on_taken(1);
         Some(Job::Replication(job))
     }

@@ -42,6 +42,9 @@ pub struct Shared {
     pub wake: Condvar,
     /// When the engine found the backlog that the schedule last heard of.
     pub backlog_at: AtomicU64,
+    pub evaluators: meshrow_store::Evaluators,
+    /// Whether clients' threads should use those.
+    pub wants_evaluations: AtomicBool,
     pub undecided: Undecided,
     pub committed: Mutex<Committed>,
     /// Signalled when that changes.
@@ -102,6 +105,8 @@ impl Shared {
             queue: Mutex::default(),
             wake: Condvar::new(),
             backlog_at: AtomicU64::new(0),
+            evaluators: Default::default(),
+            wants_evaluations: AtomicBool::new(false),
             undecided: Undecided::default(),
             committed: Mutex::default(),
             shown: Shown::default(),

@@ -16,7 +16,7 @@ use meshrow_history::undo::Commit;
 use meshrow_history::{Entry, Role};
 use meshrow_model::{ApiError, Code};
 use meshrow_store::budget::cpu_time;
-use meshrow_store::{Database, Limits, Local, Request};
+use meshrow_store::{Database, Evaluation, Limits, Local, Request};
 
 use crate::client::aside::{self, Aside};
 use crate::client::fence;
@@ -43,6 +43,8 @@ enum Done {
     Written(Written, Option<Txn>),
     /// It must wait, and is [kept](crate::writer::queue::Queue::keep) in this form.
     Later(Work),
+    /// Its evaluation did not hold.
+    Again(Work),
 }
 
 pub struct Batch<'a> {
@@ -156,11 +158,11 @@ impl Storage for Batch<'_> {
 
     fn write(&mut self, write: Write, replies: &mut Vec<Answer>) -> Result<Option<Txn>, Error> {
         let Some(write) = self.admit(write) else { return Ok(None) };
-        let Write { work, terms, reply, .. } = write;
+        let Write { work, mut terms, reply, .. } = write;
         // A batch that holds nothing yet makes nobody wait for its end.
         let is_alone = !self.has_recorded && replies.is_empty();
         self.replica.db.set_rivals(is_alone.then(|| self.shared.clone() as _));
-        match self.run_write(work, &terms) {
+        match self.run_write(work, terms.evaluation.take(), &terms) {
             Ok(Done::Written(written, txn)) => {
                 replies.push((reply, Ok(written)));
                 return Ok(txn);
@@ -170,12 +172,21 @@ impl Storage for Batch<'_> {
                 work.is_taken().inspect(|it| it.store(false, SeqCst));
                 self.shared.queue.lock().keep(Write { work, terms, reply, ..write });
             }
+            Ok(Done::Again(work)) => {
+                work.is_taken().inspect(|it| it.store(false, SeqCst));
+                self.shared.queue.lock().run_again(Write { work, terms, reply, ..write });
+            }
             Err(error) => {
                 replies.push((reply, Err(ApiError::new(Code::Internal, &error))));
                 return Err(error);
             }
         }
         Ok(None)
+    }
+
+    fn finish_writes(&mut self) -> Result<bool, Error> {
+        let has_waiting = self.replica.db.has_waiting();
+        Ok(self.replica.db.merge_waiting().map(|()| has_waiting)?)
     }
 
     fn cost(&mut self, mut time: Duration) -> Duration {
@@ -342,7 +353,12 @@ impl<'a> Batch<'a> {
         write.work.is_taken().is_none_or(|it| !it.swap(true, SeqCst)).then_some(write)
     }
 
-    fn run_write(&mut self, work: Work, terms: &Terms) -> Result<Done, Error> {
+    fn run_write(
+        &mut self,
+        work: Work,
+        evaluation: Option<Box<Evaluation>>,
+        terms: &Terms,
+    ) -> Result<Done, Error> {
         if !matches!(work, Work::Client(..)) {
             self.publisher.await_shown()?;
         }
@@ -398,7 +414,21 @@ impl<'a> Batch<'a> {
                 let limits = self.shared.options.limits;
                 let (run_time, began) = (limits.run_time.min(timeout), Instant::now());
                 let limits = Limits { run_time, turn: Some(aside::TURN.get()), ..limits };
-                match run_own(self.room, db, |db| db.run_request(&request, stamp, &limits)) {
+                let may_wait = self.room.is_ample();
+                let run = |db: &mut Database| {
+                    if let Some(evaluation) = evaluation {
+                        let taken = db.take_evaluation(&request, *evaluation, stamp, may_wait)?;
+                        // To run it now would cut short the rows that are merged together.
+                        if taken.is_some() || db.has_waiting() {
+                            return Ok(taken);
+                        }
+                    }
+                    db.run_request(&request, stamp, &limits).map(Some)
+                };
+                let Some(ran) = run_own(self.room, db, run).transpose() else {
+                    return Ok(Done::Again(Work::Client(request, timeout)));
+                };
+                match ran {
                     Err(meshrow_store::Error::Slow) => {
                         self.publisher.await_shown()?;
                         return Ok(self.set_aside(
@@ -509,7 +539,8 @@ impl<'a> Batch<'a> {
             forked.filter(|_| fits).and_then(|it| it.level(self.shared, self.replica, stamp));
         let db = &mut self.replica.db;
         let Some(forked) = forked else {
-            return run_own(self.room, db, |db| db.adopt_local(local, stamp));
+            let adopted = run_own(self.room, db, |db| db.adopt_local(local, stamp).map(Some));
+            return adopted.map(Option::unwrap_or_default);
         };
         db.admit_forked(&local, stamp)?;
         db.rollback()?;
@@ -562,11 +593,12 @@ impl<'a> Batch<'a> {
 fn run_own(
     room: &mut Room,
     db: &mut Database,
-    work: impl FnOnce(&mut Database) -> meshrow_store::Result<Local>,
-) -> meshrow_store::Result<Local> {
-    let mut bytes = 0;
-    let work = |db: &mut Database| work(db).inspect(|local| bytes = local.rows.len());
-    room.fit(db, |local: &Local| local.rows.len(), work)?.ok_or_else(|| {
+    work: impl FnOnce(&mut Database) -> meshrow_store::Result<Option<Local>>,
+) -> meshrow_store::Result<Option<Local>> {
+    let (mut bytes, log_bytes) =
+        (0, |it: &Option<Local>| it.as_ref().map_or(0, |it| it.rows.len()));
+    let work = |db: &mut Database| work(db).inspect(|local| bytes = log_bytes(local));
+    room.fit(db, log_bytes, work)?.ok_or_else(|| {
         let error =
             format!("the transaction was refused, since {}: split it up", room.shortage(bytes));
         meshrow_store::Error::Client(ApiError::new(Code::TooLarge, error))

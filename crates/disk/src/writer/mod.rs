@@ -8,18 +8,22 @@ mod publisher;
 pub(crate) mod queue;
 pub(crate) mod replica;
 pub(crate) mod room;
+mod strain;
 pub(crate) mod trim;
 
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use meshrow_core::author::Author;
 use meshrow_core::ids::{MemberId, Micros, OriginId};
 use meshrow_core::threshold::{Path, Threshold};
+use meshrow_store::budget::cpu_time;
 use parking_lot::MutexGuard;
 
 use self::lone_client::LoneClient;
+use self::strain::Strain;
 use crate::client::aside;
 use crate::client::replies::memory::Witness;
 use crate::directory::identity::Identity;
@@ -74,6 +78,7 @@ pub struct Writer<'a> {
     author: Author,
     own_core: OwnCore,
     lone_client: LoneClient,
+    strain: Strain,
     save_at: Option<Instant>,
     held_read_look_at: Option<Instant>,
     /// The furthest that the fleet state has allowed pruning to go.
@@ -91,11 +96,13 @@ impl<'a> Writer<'a> {
         shared: &'a Arc<Shared>,
         member: MemberId,
         origin: OriginId,
-        replica: Replica,
+        mut replica: Replica,
         run: &crate::Run,
     ) -> Self {
         let assurance = &run.assurance;
         shared.stats.lock().stuck = None;
+        shared.wants_evaluations.store(false, Relaxed);
+        replica.db.lend_to(shared.evaluators.clone());
         let author = Author::new(origin).after(assurance.whole_run(&replica.fleet_state));
         let author = author.following(run.terms.has_claimed.clone());
         let is_latest =
@@ -117,6 +124,7 @@ impl<'a> Writer<'a> {
             lone_client: LoneClient::new(
                 std::thread::available_parallelism().map_or(1, usize::from),
             ),
+            strain: Strain::default(),
             save_at: None,
             held_read_look_at: None,
             prunable: 0,
@@ -164,6 +172,9 @@ impl<'a> Writer<'a> {
                 let ended = now();
                 shared.queue.lock().gathering.after_batch(ended);
                 self.lone_client.after_batch(began, ended, is_alone);
+                if let Some(is_strained) = self.strain.after_batch(ended, cpu_time) {
+                    shared.wants_evaluations.store(is_strained, Relaxed);
+                }
                 if replica.fleet_state.format() != format {
                     publisher.drain(replica)?;
                     // An earlier release must refuse the directory now, or it would drop what it cannot read.

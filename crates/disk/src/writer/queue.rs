@@ -10,7 +10,7 @@ use meshrow_core::token::Token;
 use meshrow_core::writer::{self, Schedule};
 use meshrow_model::{ApiError, Code};
 use meshrow_schema::lexer::without_literals;
-use meshrow_store::{Request, Statements};
+use meshrow_store::{Evaluation, Request, Statements};
 use tokio::sync::oneshot;
 
 use crate::client::aside::{Aside, Loan};
@@ -92,6 +92,8 @@ pub struct Terms {
     pub source: meshrow_history::Source,
     /// It goes up when the write's turn comes.
     pub fence: Option<Arc<crate::client::fence::State>>,
+    /// What its own thread has found that it does, until its first turn.
+    pub evaluation: Option<Box<Evaluation>>,
 }
 
 /// A client's transaction.
@@ -108,6 +110,7 @@ pub struct Write {
 impl Write {
     pub fn new(work: Work, terms: Terms, reply: Reply) -> Self {
         let (size, kind) = work.request().map_or((0, 0), |(it, _)| (it.size(), kind_of(it)));
+        let size = size + terms.evaluation.as_ref().map_or(0, |it| it.size());
         Self { work, terms, reply, since: now(), size, kind }
     }
 }
@@ -177,6 +180,14 @@ impl Queue {
             (Status::Running(_), Work::Aside(it)) if it.is_second() => self.second = Some(write),
             (Status::Running(_), Work::Aside(_)) => self.aside = Some(write),
             (Status::Running(_), _) => self.schedule.hold(write),
+            _ => _ = write.reply.send(Err(self.refusal())),
+        }
+    }
+
+    /// Keeps a write whose evaluation did not hold.
+    pub fn run_again(&mut self, write: Write) {
+        match self.status {
+            Status::Running(_) => self.schedule.push_again(write),
             _ => _ = write.reply.send(Err(self.refusal())),
         }
     }

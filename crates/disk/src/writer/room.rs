@@ -31,6 +31,8 @@ const LEAST_SHARE: u64 = 2 << 20;
 const QUIET_WAIT: Duration = Duration::from_secs(2);
 /// A batch may always take this much. If it cannot, the disk is full for all work alike.
 const LEAST_BATCH: u64 = 8 << 20;
+/// Far more than the small writes of one batch can change.
+const AMPLE_BATCH: u64 = 1 << 30;
 /// What a batch leaves for the fragments of peers' next transactions.
 const FOR_FRAGMENTS: u64 = 16 << 20;
 /// A transaction that did not fit is tried again after this long, or once there is a quarter more room.
@@ -103,6 +105,11 @@ impl Room {
         let done = db.within_room(room, |_| self.charge(self.logged), work)?;
         self.logged += done.as_ref().map_or(0, |_| bytes as u64);
         Ok(done)
+    }
+
+    /// Whether small writes are sure to fit, so that their pages need not be counted at once.
+    pub fn is_ample(&self) -> bool {
+        self.for_batch >= AMPLE_BATCH
     }
 
     /// Whether the writer applies nothing until some read ends.

@@ -3,7 +3,7 @@
 use meshrow_core::ids::HlcTimestamp;
 
 use super::{Database, Local, MANY_ROWS};
-use crate::sql::keyed::{Calculator, Source};
+use crate::sql::keyed::{Calculator, Keyed, MAX_REQUEST_BYTES, Source};
 use crate::{Error, Limits, Request, Result};
 
 impl Database {
@@ -14,28 +14,40 @@ impl Database {
         stamp: HlcTimestamp,
         limits: &Limits,
     ) -> Result<Option<Local>> {
-        self.assert_in_batch();
-        let Some(planned) = self.keyed.plan(request, &self.schema) else {
+        self.enter_batch()?;
+        let Keyed { plans, unknown, bench, .. } = &mut self.keyed;
+        let Some(planned) = plans.plan(request, &self.schema, MAX_REQUEST_BYTES, unknown) else {
             return Ok(None);
         };
         let calculator = Calculator { sandbox: &mut self.sandbox, conn: &self.conn };
         let (direct, tables) =
             (self.direct.clone(), (Source::Replica(&mut self.replica), calculator));
         let is_long = planned.iter().map(|it| it.plan.rows()).sum::<usize>() >= MANY_ROWS.get();
-        let run = || self.keyed.run(&planned, tables, (limits, request.caller()), &self.dir);
+        let run = || bench.run(&planned, tables, (limits, request.caller()), &self.dir);
         let ran = if is_long { direct.in_bulk(None, run) } else { run() }?;
-        let Some((local, _)) = ran else { return Ok(None) };
+        drop(planned);
+        ran.map(|(local, _)| self.finish_by_key(request, local, stamp, false)).transpose()
+    }
+
+    /// Takes in what the request does to the tables as they are now.
+    pub(super) fn finish_by_key(
+        &mut self,
+        request: &Request,
+        local: Local,
+        stamp: HlcTimestamp,
+        waits: bool,
+    ) -> Result<Local> {
         request.check(&local.results)?;
         request.caller().charge(local.row_count, request.paid()).map_err(Error::Client)?;
         self.run_by_key += 1;
         let (alone_since, locks) = (request.alone_since(), request.locks().to_vec());
-        self.adopt_local(Local { alone_since, locks, ..local }, stamp).map(Some)
+        self.adopt_rows(Local { alone_since, locks, ..local }, stamp, waits)
     }
 
     /// SQLite has run the request that was last declined.
     pub(super) fn learn_by_key(&mut self) {
-        self.keyed
-            .learn(&self.schema, &mut Calculator { sandbox: &mut self.sandbox, conn: &self.conn });
+        let calculator = &mut Calculator { sandbox: &mut self.sandbox, conn: &self.conn };
+        self.lender.has_new_plans |= self.keyed.learn(&self.schema, calculator);
     }
 
     /// How many of clients' transactions have run without SQLite's engine.

@@ -1,6 +1,7 @@
 //! The writer's side of the file: batches of local and peers' transactions.
 
 mod ended;
+mod evaluated;
 mod keyed;
 mod merge;
 mod own;
@@ -48,7 +49,7 @@ use crate::read::feed::{Commit, Feed};
 use crate::rows::direct::{Direct, Own, Plan};
 use crate::rows::layout::Layout;
 use crate::rows::prepared::Prepared;
-use crate::rows::replica::{Recorded, Replica};
+use crate::rows::replica::{Recorded, Replica, Tables};
 use crate::rows::uncomputable::Review;
 use crate::sql::capture::Capture;
 use crate::sql::keyed::Keyed;
@@ -124,6 +125,7 @@ pub struct Database {
     sandbox: Sandbox,
     keyed: Keyed,
     run_by_key: u64,
+    lender: evaluated::Lender,
     statements: HashMap<&'static str, Prepared>,
     queues: HashMap<&'static str, Plan>,
     review: Review,
@@ -283,6 +285,7 @@ impl Database {
             passing: Passings::default(),
             keyed: Keyed::default(),
             run_by_key: 0,
+            lender: Default::default(),
             feed: Feed::default(),
             lost_inserts: 0,
             views: Vec::new(),
@@ -320,16 +323,24 @@ impl Database {
 
     /// A change outside a batch would show at once, before the log has it.
     #[track_caller]
-    fn assert_in_batch(&self) {
+    fn assert_is_open(&self) {
         assert!(self.direct.is_in_batch(), "tables change only inside a batch");
         assert!(!self.is_written_ahead, "a batch that is written ahead changes no more");
+    }
+
+    /// Comes before any work on the open batch's tables.
+    #[track_caller]
+    fn enter_batch(&mut self) -> Result<()> {
+        self.assert_is_open();
+        self.merge_waiting()
     }
 
     pub fn begin(&mut self) -> Result<()> {
         assert!(self.batch.is_empty(), "the last batch was neither committed nor rolled back");
         self.narrow_cache()?;
         self.checkpointer.iter_mut().try_for_each(|it| it.before_batch(&self.conn))?;
-        self.direct.begin(&self.conn)
+        self.direct.begin(&self.conn)?;
+        self.begin_lending()
     }
 
     /// Does most of a commit's work, and shows nothing. Only the commit or a rollback may follow.
@@ -344,7 +355,7 @@ impl Database {
     }
 
     fn finish_batch(&mut self) -> Result<()> {
-        self.assert_in_batch();
+        self.enter_batch()?;
         self.review.run(&self.conn, &self.direct, &self.catalog).map_err(Error::blame_storage)?;
         self.replica.versions.flush().map_err(Error::blame_storage)
     }
@@ -365,7 +376,9 @@ impl Database {
             self.finish_batch()?;
         }
         let steps = std::mem::take(&mut self.batch);
-        let ended = Ended::new(self.direct.end()?, self.feed.clone(), steps);
+        let pages = self.direct.end()?;
+        self.end_lending(&steps);
+        let ended = Ended::new(pages, self.feed.clone(), steps);
         self.replica.versions.committed();
         self.lost_inserts += std::mem::take(&mut self.replica.judge.lost_inserts).len() as u64;
         Ok(ended)
@@ -419,7 +432,13 @@ impl Database {
 
     /// Takes in a transaction that ran in a [`Workspace`](crate::Workspace). Peers' changes since
     /// then merge with it as if it had run on another node. Peers must get the rows that this gives.
-    pub fn adopt_local(&mut self, mut local: Local, stamp: HlcTimestamp) -> Result<Local> {
+    pub fn adopt_local(&mut self, local: Local, stamp: HlcTimestamp) -> Result<Local> {
+        self.enter_batch()?;
+        self.adopt_rows(local, stamp, false)
+    }
+
+    /// If they `wait`, the caller must see to it that they are merged.
+    fn adopt_rows(&mut self, mut local: Local, stamp: HlcTimestamp, wait: bool) -> Result<Local> {
         self.replica.check_alone(&local.rows, local.alone_since)?;
         self.check_view(&local)?;
         self.passing.admit(&local.rows)?;
@@ -428,9 +447,9 @@ impl Database {
             self.widen_cache(rows.len())?;
         }
         self.replica.set_checked(local.is_unchecked);
-        let mut record =
-            || self.replica.record(Some(&self.conn), view.as_mut(), stamp, rows, &self.dir);
-        let is_long = local.row_count >= MANY_ROWS.get() as u64;
+        let tables = if wait { Tables::ChangeLater } else { Tables::Change(&self.conn) };
+        let mut record = || self.replica.record(tables, view.as_mut(), stamp, rows, &self.dir);
+        let is_long = !wait && local.row_count >= MANY_ROWS.get() as u64;
         let recorded = if is_long { self.direct.in_bulk(None, record) } else { record() };
         self.replica.set_checked(false);
         let Recorded { rows, row_count, deps } =
@@ -459,7 +478,7 @@ impl Database {
         request: Option<&Request>,
         run: impl FnOnce(&mut Runner) -> Result<Vec<StatementResult>>,
     ) -> Result<Local> {
-        self.assert_in_batch();
+        self.enter_batch()?;
         self.direct.begin_sql_step()?;
         self.own("SAVEPOINT client", &[])?;
         self.capture.start(*limits, self.dir.clone(), self.rows_to_widen());
@@ -492,7 +511,7 @@ impl Database {
         };
         self.own("RELEASE client", &[])?;
         let local = captured?;
-        let recorded = self.replica.record(None, None, stamp, &local.rows, &self.dir);
+        let recorded = self.replica.record(Tables::Changed, None, stamp, &local.rows, &self.dir);
         let Recorded { rows, deps, .. } = recorded.map_err(|error| match error {
             Error::Unappliable(reason) => self.undo(Error::client(Code::Internal, reason)),
             error => self.undo(error),
@@ -510,7 +529,7 @@ impl Database {
     /// Carries out an encoded [`Change`]. Gives `false`, having done nothing, if the schema is not
     /// the one that the change was planned for.
     pub fn apply_schema(&mut self, change: &[u8]) -> Result<bool> {
-        self.assert_in_batch();
+        self.enter_batch()?;
         let change = Change::decode(change)?;
         if change.base != self.catalog.version {
             return Ok(false);
@@ -536,7 +555,7 @@ impl Database {
     /// Does what [`meshrow_schema::tidy`] and [`zeros`] say, as part of the batch.
     pub fn tidy_schema(&mut self, format: Guarding) -> Result<()> {
         if self.tidied != Some(format) {
-            self.assert_in_batch();
+            self.enter_batch()?;
             let changed_rows = self.tidy(format).map_err(Error::blame_storage)?;
             self.batch.push(Step::Tidy(format, changed_rows));
         }
@@ -580,6 +599,7 @@ impl Database {
         table: TableId,
         key: &[Value],
     ) -> Result<(Option<Vec<Value>>, RowVersions)> {
+        self.merge_waiting()?;
         self.replica.inspect(&self.conn, table, key)
     }
 
@@ -592,7 +612,7 @@ impl Database {
         row: Option<Vec<Value>>,
         versions: Option<RowVersions>,
     ) -> Result<()> {
-        self.assert_in_batch();
+        self.enter_batch()?;
         self.batch.push(Step::Unrepeatable);
         self.replica.mend(&self.conn, table, key, row, versions)
     }
@@ -631,6 +651,7 @@ impl Database {
 
     /// Returns to the last commit.
     fn abandon(&mut self) -> Result<()> {
+        self.lender.abandon(self.batch.len());
         let had_schema = self.direct.roll_back()?;
         if had_schema {
             // SQLite cannot drop a trigger whose table has gone from under it.

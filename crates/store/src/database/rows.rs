@@ -36,7 +36,7 @@ impl Database {
 
     /// Like [`apply_rows`](Self::apply_rows) for each, and quicker. If one fails, none is applied.
     pub fn apply_together(&mut self, txns: &[(HlcTimestamp, &Bytes)]) -> Result<Vec<u64>> {
-        self.assert_in_batch();
+        self.enter_batch()?;
         if let bytes @ SORTED_BYTES.. = txns.iter().map(|(_, rows)| rows.len()).sum() {
             self.widen_cache(bytes)?;
         }

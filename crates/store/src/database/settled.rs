@@ -12,7 +12,7 @@ use crate::{Error, Result, file};
 impl Database {
     /// Writes the effects as they are, and gives their number. After an error the batch is lost.
     pub fn write_settled(&mut self, effects: &Bytes) -> Result<u64> {
-        self.assert_in_batch();
+        self.enter_batch()?;
         self.batch.push(Step::Settled(effects.clone()));
         let is_long = effects.len() >= SORTED_BYTES;
         if is_long {

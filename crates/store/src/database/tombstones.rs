@@ -9,6 +9,7 @@ use meshrow_core::rows::{EffectReader, Op};
 use meshrow_model::Code;
 
 use super::Database;
+use crate::rows::replica::Tables;
 use crate::{Error, Keys, Lives, Local, Result, Workspace};
 
 impl Database {
@@ -65,8 +66,13 @@ impl Database {
     pub fn name_tombstones(&mut self, mut local: Local, stamp: HlcTimestamp) -> Result<Bytes> {
         self.check_view(&local)?;
         self.begin()?;
-        let recorded =
-            self.replica.record(None, local.view.as_mut(), stamp, &local.rows, &self.dir);
+        let recorded = self.replica.record(
+            Tables::Changed,
+            local.view.as_mut(),
+            stamp,
+            &local.rows,
+            &self.dir,
+        );
         self.rollback()?;
         Ok(recorded?.rows)
     }

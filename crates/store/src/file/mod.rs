@@ -170,6 +170,11 @@ pub(crate) fn open(path: &Path) -> Result<Option<Connection>> {
     Ok(Some(conn))
 }
 
+/// A connection with no file, which tells the time as the node does.
+pub(crate) fn open_in_memory() -> Result<Connection> {
+    vfs::connect(Path::new(":memory:"), OpenFlags::SQLITE_OPEN_READ_WRITE)
+}
+
 pub(crate) fn set_up_for_batches(conn: &Connection) -> Result<()> {
     set_extra_cache(conn, 0)?;
     Ok(conn.execute_batch("PRAGMA cache_spill = -32768; PRAGMA foreign_keys = OFF")?)

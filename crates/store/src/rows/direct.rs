@@ -203,6 +203,11 @@ impl Direct {
         state.is_in_batch() && !state.begin.is_in_transaction()
     }
 
+    /// Whether the editor is used at all.
+    pub fn edits_pages(&self) -> bool {
+        self.0.lock().schema_changes().is_some()
+    }
+
     pub fn set_on(&self, is_on: bool) {
         self.0.lock().is_on = is_on;
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meshrow_core::rows::{Cell, ColumnId, Op, Value};
-use meshrow_pages::{Cursor, Found, Outcome, Row};
+use meshrow_pages::{Cursor, Editor, Found, Outcome, Pages, Row};
 use meshrow_schema::{Catalog, all_of, quote};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
@@ -200,41 +200,12 @@ impl Table {
         &mut self,
         conn: &Connection,
         key: &[ValueRef<'_>],
-        mut keep: impl FnMut(&Row) -> bool,
+        keep: impl FnMut(&Row) -> bool,
     ) -> Result<bool> {
         let Some(direct) = &self.direct else { return Ok(false) };
         let layout = &*self.layout;
-        let mut keep = |row: &Row| match row.record().len() <= MAX_COPIED_BYTES && keep(row) {
-            true => Outcome::Done,
-            false => Outcome::Declined,
-        };
         let read = direct.edit((conn, &layout.name), &mut self.plan, |editor, pages, table| {
-            if key.len() == layout.key.len() {
-                return Ok(match &editor.get(pages, table, key.iter().copied())? {
-                    Found::Row(row) => keep(row),
-                    Found::Missing => Outcome::Missing,
-                    Found::Declined => Outcome::Declined,
-                });
-            }
-            let mut cursor = Cursor::new(table.tree());
-            let mut has_more = cursor.seek(pages, key)?;
-            while has_more && let Some(entry) = cursor.entry(pages)? {
-                let row = table.row(entry)?;
-                let parts = || layout.key.iter().filter_map(|it| row.get(it.position)).zip(key);
-                // A real may equal an integer.
-                if parts().any(|(part, _)| matches!(part, ValueRef::Real(_))) {
-                    return Ok(Outcome::Declined);
-                }
-                if parts().any(|(part, given)| part != *given) {
-                    break;
-                }
-                if keep(&row) == Outcome::Declined {
-                    return Ok(Outcome::Declined);
-                }
-                drop(row);
-                has_more = cursor.next(pages)?;
-            }
-            Ok(Outcome::Done)
+            find_rows((editor, pages), (layout, table), key, keep)
         })?;
         Ok(read.is_some())
     }
@@ -276,6 +247,45 @@ impl Table {
         self.shapes.push(Shape { op, columns, is_checked, prepared });
         Ok(self.shapes.len() - 1)
     }
+}
+
+/// See [`Table::rows_by_key`].
+pub(crate) fn find_rows(
+    (editor, pages): (&mut Editor, &mut impl Pages),
+    (layout, table): (&Layout, &meshrow_pages::Table),
+    key: &[ValueRef<'_>],
+    mut keep: impl FnMut(&Row) -> bool,
+) -> meshrow_pages::Result<Outcome> {
+    let mut keep = |row: &Row| match row.record().len() <= MAX_COPIED_BYTES && keep(row) {
+        true => Outcome::Done,
+        false => Outcome::Declined,
+    };
+    if key.len() == layout.key.len() {
+        return Ok(match &editor.get(pages, table, key.iter().copied())? {
+            Found::Row(row) => keep(row),
+            Found::Missing => Outcome::Missing,
+            Found::Declined => Outcome::Declined,
+        });
+    }
+    let mut cursor = Cursor::new(table.tree());
+    let mut has_more = cursor.seek(pages, key)?;
+    while has_more && let Some(entry) = cursor.entry(pages)? {
+        let row = table.row(entry)?;
+        let parts = || layout.key.iter().filter_map(|it| row.get(it.position)).zip(key);
+        // A real may equal an integer.
+        if parts().any(|(part, _)| matches!(part, ValueRef::Real(_))) {
+            return Ok(Outcome::Declined);
+        }
+        if parts().any(|(part, given)| part != *given) {
+            break;
+        }
+        if keep(&row) == Outcome::Declined {
+            return Ok(Outcome::Declined);
+        }
+        drop(row);
+        has_more = cursor.next(pages)?;
+    }
+    Ok(Outcome::Done)
 }
 
 /// Leaves out `CHECK` constraints. The origin has run them, and one with an `IN` list builds a

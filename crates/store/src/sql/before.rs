@@ -47,21 +47,7 @@ impl Before {
     }
 
     pub fn add_cell(&mut self, column: ColumnId, value: Sql<'_>) {
-        let word;
-        let (kind, bytes) = match value {
-            Sql::Null => (NULL, &[][..]),
-            Sql::Integer(number) => {
-                word = number.to_le_bytes();
-                (NUMBER, &word[..8 - number.leading_zeros() as usize / 8])
-            }
-            Sql::Real(number) => {
-                word = number.to_le_bytes();
-                (REAL, &word[..])
-            }
-            Sql::Text(bytes) => (TEXT, bytes),
-            Sql::Blob(bytes) => (BLOB, bytes),
-        };
-        self.put(&[u64::from(column) + 1, (bytes.len() as u64) << 2 | kind], bytes);
+        with_cell(column, value, |numbers, bytes| self.put(numbers, bytes));
     }
 
     pub fn end_row(&mut self) {
@@ -97,6 +83,42 @@ impl Before {
             self.spool = None;
         }
     }
+}
+
+/// Gives `put` the numbers and then the bytes that stand for a cell.
+#[inline]
+fn with_cell(column: ColumnId, value: Sql<'_>, put: impl FnOnce(&[u64], &[u8])) {
+    let word;
+    let (kind, bytes) = match value {
+        Sql::Null => (NULL, &[][..]),
+        Sql::Integer(number) => {
+            word = number.to_le_bytes();
+            (NUMBER, &word[..8 - number.leading_zeros() as usize / 8])
+        }
+        Sql::Real(number) => {
+            word = number.to_le_bytes();
+            (REAL, &word[..])
+        }
+        Sql::Text(bytes) => (TEXT, bytes),
+        Sql::Blob(bytes) => (BLOB, bytes),
+    };
+    put(&[u64::from(column) + 1, (bytes.len() as u64) << 2 | kind], bytes);
+}
+
+/// Appends a whole row, as [`Before`] would.
+pub(crate) fn put_row<'a>(
+    out: &mut Vec<u8>,
+    table: TableId,
+    cells: impl Iterator<Item = (ColumnId, Sql<'a>)>,
+) {
+    put_varint(out, table.into());
+    for (column, value) in cells {
+        with_cell(column, value, |numbers, bytes| {
+            numbers.iter().for_each(|number| put_varint(out, *number));
+            out.extend_from_slice(bytes);
+        });
+    }
+    put_varint(out, 0);
 }
 
 /// What one update or delete replaced.

@@ -108,7 +108,7 @@ const STATEMENTS: &[&str] = &[
     "UPDATE T SET a = \"changes\"() + ? WHERE j = ? AND k = ?",
 ];
 
-fn schema(rng: &mut Rng) -> String {
+pub fn schema(rng: &mut Rng) -> String {
     let mut pick = |all: &[&str]| rng.choice(all).unwrap().to_string();
     let table = |name| {
         let [j, k] = [(); 2].map(|()| pick(KEYS));
@@ -167,7 +167,7 @@ fn literal(rng: &mut Rng) -> &'static str {
     rng.choice(all).unwrap()
 }
 
-fn statement(rng: &mut Rng) -> Statement {
+pub fn statement(rng: &mut Rng) -> Statement {
     let (sql, [t, u]) =
         (rng.choice(STATEMENTS).unwrap(), [(); 2].map(|()| ["t", "u"][rng.usize(..2)]));
     let sql =
@@ -204,10 +204,10 @@ fn summary(outcome: Result<Local>) -> Result<(Vec<String>, Vec<String>), String>
 }
 
 /// SQLite with a node's tables and functions, but none of its rewriting, triggers or shortcuts.
-struct Plain(Connection);
+pub struct Plain(pub Connection);
 
 impl Plain {
-    fn like(node: &Node) -> Self {
+    pub fn like(node: &Node) -> Self {
         let mut conn = Connection::open_in_memory().unwrap();
         meshrow_values::install(&mut conn, |_, _| Ok(()), || (u64::MAX, "")).unwrap();
         node.db.catalog().statements().for_each(|sql| conn.execute_batch(sql).unwrap());
@@ -215,7 +215,7 @@ impl Plain {
     }
 
     /// The results, as [`summary`] gives them.
-    fn run(&self, statements: &[Statement]) -> Vec<String> {
+    pub fn run(&self, statements: &[Statement]) -> Vec<String> {
         let run = |statement: &Statement| {
             let mut prepared = self.0.prepare(&statement.sql)?;
             let value = |at: usize| match &statement.params {
@@ -358,7 +358,7 @@ fn a_typed_column_takes_just_the_values_that_its_constraint_does() {
     }
 }
 
-fn line(rng: &mut Rng) -> Arc<Line> {
+pub fn line(rng: &mut Rng) -> Arc<Line> {
     let pinned = [
         "REPLACE INTO t VALUES (?, 0, random(), strftime('%f'))",
         "UPDATE t SET a = random(), b = hex(randomblob(3)) WHERE j = ?",

@@ -6,6 +6,7 @@ mod changes;
 mod columns;
 mod damage;
 mod direct;
+mod evaluated;
 mod keyed;
 mod memos;
 mod merge;

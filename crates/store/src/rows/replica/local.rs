@@ -32,6 +32,16 @@ pub(crate) struct Recorded {
     pub deps: Vec<HlcTimestamp>,
 }
 
+/// When the tables get the effects that are recorded.
+#[derive(Clone, Copy)]
+pub(crate) enum Tables<'a> {
+    Changed,
+    Change(&'a Connection),
+    /// The versions too get them only then, as they get a peer's. So no two may share a key, unless all
+    /// that do are updates.
+    ChangeLater,
+}
+
 impl Replica {
     /// Fails with a conflict if a row that these effects write may have been written
     /// or locked after `since`.
@@ -60,16 +70,16 @@ impl Replica {
         rows: &Bytes,
         dir: &Arc<Path>,
     ) -> Result<Recorded> {
-        let record = |replica: &mut Self| replica.record(Some(conn), view, stamp, rows, dir);
+        let record =
+            |replica: &mut Self| replica.record(Tables::Change(conn), view, stamp, rows, dir);
         if rows.len() < BULK_BYTES.get() { record(self) } else { self.in_bulk(Some(dir), record) }
     }
 
-    /// Notes the versions of a transaction of this node. If it has yet to change the tables, pass
-    /// their connection as `unchanged`. If it ran in a workspace, pass its `view`. A long result is
+    /// Notes the versions of a transaction of this node. If it ran in a workspace, pass its `view`. A long result is
     /// kept in `dir`.
     pub fn record(
         &mut self,
-        unchanged: Option<&Connection>,
+        tables: Tables,
         mut view: Option<&mut View>,
         stamp: HlcTimestamp,
         rows: &Bytes,
@@ -87,9 +97,9 @@ impl Replica {
         while let Some((effect, body)) = effects.read_with_body()? {
             let captured = effect.knew;
             // A migration's effects come here before their schema does.
-            let layout = match unchanged {
-                Some(_) => layouts.admit(effect, &mut key)?,
-                None => layouts.find(effect, &mut key)?,
+            let layout = match tables {
+                Tables::Changed => layouts.find(effect, &mut key)?,
+                _ => layouts.admit(effect, &mut key)?,
             };
             if let Some(layout) = layout {
                 // An update needs the row's insert, however old.
@@ -115,10 +125,10 @@ impl Replica {
                     }
                     (knew, _) => knew,
                 };
-                if let Some(conn) = unchanged {
+                if let Tables::Change(conn) = tables {
                     let (judge, site) = &mut self.site(conn);
                     Listed::lend((layout, &key), stamp, effect, |it| judge.rule(site, &[it]))?;
-                } else {
+                } else if let Tables::Changed = tables {
                     self.judge
                         .hear((layout, &key), stamp, (&*effect).into(), |_| Ok::<_, Error>(None))?;
                     self.versions.set(&key, &self.judge.versions)?;

@@ -12,7 +12,7 @@ use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{EffectReader, Op, RowVersions, TableId, Value};
 use rusqlite::Connection;
 
-pub(crate) use self::local::Recorded;
+pub(crate) use self::local::{Recorded, Tables};
 use crate::rows::direct::Direct;
 use crate::rows::judge::Judge;
 use crate::rows::lanes::Lanes;
@@ -69,6 +69,10 @@ impl Replica {
 
     pub fn set_checked(&mut self, is_checked: bool) {
         self.tables.values_mut().for_each(|table| table.is_checked = is_checked);
+    }
+
+    pub fn layout(&self, id: TableId) -> Option<&Layout> {
+        self.tables.get(&id).map(|it| &*it.layout)
     }
 
     pub fn table(&mut self, id: TableId) -> Option<&mut Table> {

@@ -5,6 +5,8 @@
 //! transaction. A statement comes here only if SQLite can compile its text, literals aside.
 
 mod changed;
+mod evaluator;
+pub(crate) mod footprint;
 mod formula;
 mod lift;
 mod parse;
@@ -21,6 +23,8 @@ use foldhash::HashMap;
 use meshrow_core::rows::TableId;
 use meshrow_model::Statement;
 
+pub(crate) use self::evaluator::Terrain;
+pub use self::evaluator::{Evaluation, Evaluators};
 pub(crate) use self::formula::Calculator;
 use self::lift::lift;
 use self::parse::Plan;
@@ -33,7 +37,7 @@ use crate::{Line, Request, Schema, Seen, Step};
 
 /// A larger transaction needs SQLite's limits on time and memory.
 const MAX_STATEMENTS: usize = 4096;
-const MAX_REQUEST_BYTES: usize = 2 << 20;
+pub(crate) const MAX_REQUEST_BYTES: usize = 2 << 20;
 const MAX_SQL_BYTES: usize = 64 << 10;
 /// Past this many bytes of SQL, or this many tables, all is forgotten.
 const MAX_KNOWN_BYTES: usize = 128 << 10;
@@ -44,12 +48,21 @@ const MAX_LEARNT: usize = 8;
 /// What is known of clients' statements under one schema.
 #[derive(Default)]
 pub(crate) struct Keyed {
-    /// A text without a plan needs SQLite.
-    plans: HashMap<String, Option<Arc<Plan>>>,
+    pub plans: Plans,
     known_bytes: usize,
-    tables: HashMap<TableId, Rules>,
     /// The new texts of the last request.
-    unknown: Vec<String>,
+    pub unknown: Vec<String>,
+    pub bench: Workbench,
+}
+
+/// By their texts. One without a plan needs SQLite.
+#[derive(Clone, Default)]
+pub(crate) struct Plans(HashMap<Arc<str>, Option<Arc<Plan>>>);
+
+/// What one thread needs to run plans.
+#[derive(Default)]
+pub(crate) struct Workbench {
+    pub rules: HashMap<TableId, Rules>,
     /// Memory that serves one transaction after another.
     arena: Bump,
     spare: Spare,
@@ -57,24 +70,30 @@ pub(crate) struct Keyed {
 
 /// A statement with its plan.
 pub(crate) struct Planned<'a> {
-    pub plan: Arc<Plan>,
+    pub plan: &'a Plan,
     statement: Cow<'a, Statement>,
     line: Option<&'a Line>,
     /// What it must give, if it is a script's step.
     seen: Option<Seen>,
 }
 
-impl Keyed {
-    /// Gives nothing unless each statement has a plan.
-    pub fn plan<'a>(&mut self, request: &'a Request, schema: &Schema) -> Option<Vec<Planned<'a>>> {
-        self.unknown.clear();
+impl Plans {
+    /// Gives nothing unless each statement has a plan, and they take no more than this `room`. It lists the
+    /// texts that are new in `unknown`.
+    pub fn plan<'a>(
+        &'a self,
+        request: &'a Request,
+        schema: &Schema,
+        mut room: usize,
+        unknown: &mut Vec<String>,
+    ) -> Option<Vec<Planned<'a>>> {
+        unknown.clear();
         let count = match request {
             Request::Statements(statements) => statements.given().len(),
             Request::Script(it) if !it.undone.is_empty() => return None,
             Request::Script(it) => it.steps.len() + it.new.len(),
         };
-        let (mut planned, mut room) =
-            (Vec::with_capacity(count.min(MAX_STATEMENTS)), MAX_REQUEST_BYTES);
+        let mut planned = Vec::with_capacity(count.min(MAX_STATEMENTS));
         for at in 0..Some(count).filter(|count| *count <= MAX_STATEMENTS)? {
             let (mut statement, line, seen) = match request {
                 Request::Statements(it) => (it.fit(at, schema).ok()?, None, None),
@@ -95,26 +114,32 @@ impl Keyed {
             }
             (statement.sql.len() <= MAX_SQL_BYTES).then_some(())?;
             room = room.checked_sub(statement.size())?;
-            match self.plans.get(&statement.sql) {
-                Some(plan) => planned.push(Planned { plan: plan.clone()?, statement, line, seen }),
-                None if self.unknown.last() == Some(&statement.sql) => {}
-                None if self.unknown.len() == MAX_LEARNT => return None,
-                None => self.unknown.push(statement.sql.clone()),
+            match self.0.get(&*statement.sql) {
+                Some(plan) => planned.push(Planned { plan: plan.as_ref()?, statement, line, seen }),
+                None if unknown.last() == Some(&statement.sql) => {}
+                None if unknown.len() == MAX_LEARNT => return None,
+                None => unknown.push(statement.sql.clone()),
             }
         }
-        self.unknown.is_empty().then_some(planned)
+        unknown.is_empty().then_some(planned)
     }
+}
 
-    /// SQLite has run the request that was last [planned](Self::plan).
-    pub fn learn(&mut self, schema: &Schema, calculator: &mut Calculator) {
+impl Keyed {
+    /// SQLite has run the request that was last [planned](Plans::plan). Says whether that gave a new plan.
+    pub fn learn(&mut self, schema: &Schema, calculator: &mut Calculator) -> bool {
+        let mut has_learnt = false;
         for sql in std::mem::take(&mut self.unknown) {
-            if self.known_bytes > MAX_KNOWN_BYTES || self.tables.len() > MAX_TABLES {
+            if self.known_bytes > MAX_KNOWN_BYTES || self.bench.rules.len() > MAX_TABLES {
                 *self = Self::default();
             }
-            self.plans.entry(sql).or_insert_with_key(|sql| {
+            self.plans.0.entry(sql.into()).or_insert_with_key(|sql| {
                 self.known_bytes += sql.len();
-                parse::plan(schema.catalog(), &mut self.tables, calculator, sql).map(Arc::new)
+                let plan = parse::plan(schema.catalog(), &mut self.bench.rules, calculator, sql);
+                has_learnt |= plan.is_some();
+                plan.map(Arc::new)
             });
         }
+        has_learnt
     }
 }

@@ -22,6 +22,7 @@ use meshrow_schema::lexer::{Kind, Token, starts_with, tokenize};
 use meshrow_schema::{Affinity, Catalog};
 use meshrow_values::Scalar;
 
+use super::footprint::Cells;
 use super::formula::Calculator;
 use super::rules::{Rules, literal};
 use crate::rows::layout::Layout;
@@ -71,6 +72,9 @@ pub(crate) struct Plan {
     pub(super) sets: Vec<(usize, Term)>,
     /// For each column, whether it is among those.
     pub(super) assigned: Vec<bool>,
+    /// The cells of a row that it finds on which its outcome may rest, and those that it assigns.
+    pub(super) reads: Cells,
+    pub(super) writes: Cells,
     /// What it returns of each changed row, and under which names.
     pub(super) results: Vec<Term>,
     pub(super) columns: Vec<String>,
@@ -195,8 +199,20 @@ pub(super) fn plan(
     (formulas.len() <= MAX_FORMULAS).then_some(())?;
     formulas.iter().try_for_each(|sql| calculator.columns(sql).map(drop))?;
     let columns = calculator.columns(sql).filter(|it| it.len() == results.len())?;
-    let assigned = (0..table.columns.len()).map(|at| sets.iter().any(|it| it.0 == at)).collect();
+    let assigned =
+        Vec::from_iter((0..table.columns.len()).map(|at| sets.iter().any(|it| it.0 == at)));
+    let rules = tables.get(&table.id)?;
+    let is_read = |at: usize| {
+        let names = |term: &Term| term.has(|it| matches!(it, Term::Column(read) if *read == at));
+        tests.iter().flat_map(|it| &it.sides).chain(sets.iter().map(|it| &it.1)).any(names)
+            || !assigned[at] && (results.iter().any(names) || rules.weighs(at))
+    };
+    let cells = |is_among: &dyn Fn(usize) -> bool| {
+        Cells::of((0..assigned.len()).filter(|at| is_among(*at)).map(|at| table.columns[at].id))
+    };
     let plan = Plan {
+        reads: cells(&|at| !table.columns[at].in_key && is_read(at)),
+        writes: cells(&|at| assigned[at]),
         table,
         parameters,
         json_parameters: pitfalls::json_parameters(sql),

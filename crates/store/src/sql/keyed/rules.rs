@@ -134,6 +134,11 @@ impl Rules {
         self.judged.contains(&column) || self.forms.iter().any(|it| it.0 == column)
     }
 
+    /// Whether this column's value may decide if another's is allowed.
+    pub fn weighs(&self, column: usize) -> bool {
+        self.judged.contains(&column)
+    }
+
     /// Whether SQLite would surely store this row.
     pub fn allow(&mut self, row: &[ValueRef<'_>]) -> bool {
         if self.not_null.iter().any(|at| row[*at] == ValueRef::Null)

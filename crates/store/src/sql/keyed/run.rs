@@ -14,10 +14,11 @@ use rusqlite::types::ValueRef;
 use smallvec::SmallVec;
 
 use super::changed::{Changed, Row, Rows, begins_with};
+use super::footprint::Cells;
 use super::formula::{Calculator, to_model};
 use super::parse::{OnConflict, Plan, Term, Test, Verb};
 use super::rules::{Rules, is_no_number, stored};
-use super::{Keyed, Planned, Source};
+use super::{Planned, Source, Workbench};
 use crate::rows::layout::Layout;
 use crate::sql::capture::{Change, Recorder};
 use crate::sql::script::Touched;
@@ -59,7 +60,7 @@ struct Scope<'a> {
     excluded: Row<'a>,
 }
 
-impl Keyed {
+impl Workbench {
     /// Gives the statements' effects and results, and changes nothing. Long effects are kept in `dir`.
     /// For a reader it also gives the rows that the last one touched.
     pub fn run(
@@ -77,7 +78,7 @@ impl Keyed {
         recorder.caller = caller.clone();
         let mut run = Run {
             arena: &self.arena,
-            rules: &mut self.tables,
+            rules: &mut self.rules,
             source,
             calculator,
             parameters: &[],
@@ -128,7 +129,8 @@ impl<'a> Run<'a> {
                 }
             }
             Verb::Update(key) | Verb::Delete(key) => {
-                let rows = self.find(&plan.table, key, scope)?;
+                let key = self.key(&plan.table, key, scope)?;
+                let rows = self.rows(&plan.table, key, plan.reads)?;
                 // SQLite may search by a test first, and meet an error there.
                 let may_fail = |it: &Test| it.sides[1].has(|it| matches!(it, Term::Call(..)));
                 if rows.is_empty() && plan.tests.iter().any(may_fail) {
@@ -183,7 +185,7 @@ impl<'a> Run<'a> {
         }
         let new: Row = new;
         let key = self.arena.alloc_slice_fill_iter(table.key.iter().map(|it| new[it.position]));
-        match (self.rows(table, key)?.pop(), on_conflict) {
+        match (self.rows(table, key, plan.reads)?.pop(), on_conflict) {
             (None, _) => self.change(plan, Op::Insert, new, &[])?,
             (Some(_), OnConflict::Fail) => return None,
             (Some(old), OnConflict::Replace) => self.change(plan, Op::Insert, new, old)?,
@@ -239,7 +241,7 @@ impl<'a> Run<'a> {
         old.iter().enumerate().for_each(|(at, value)| self.recorder.keep_old(change, at, *value));
         self.recorder.add(change, new, old).ok()?;
         let row = if is_there { new } else { old };
-        self.source.on_change(&plan.table, row);
+        self.source.on_change(plan, op, row, !old.is_empty());
         self.changed.add(&plan.table, row, is_there);
         self.looked_up.take_if(|(table, _)| *table == id);
         if plan.results.is_empty() { Some(()) } else { self.give_back(plan, row) }
@@ -273,9 +275,7 @@ impl<'a> Run<'a> {
                         | (ValueRef::Real(_), Affinity::Real)
                 )
             }),
-            Term::Lookup(table, key, at) => {
-                Some(self.look_up(table, key, scope)?.map_or(ValueRef::Null, |row| row[*at]))
-            }
+            Term::Lookup(table, key, at) => self.look_up(table, key, *at, scope),
         }
     }
 
@@ -325,18 +325,16 @@ impl<'a> Run<'a> {
         &mut self,
         table: &Layout,
         terms: &'a [Term],
+        at: usize,
         scope: Scope<'a>,
-    ) -> Option<Option<Row<'a>>> {
-        let key = self.key(table, terms, scope)?;
-        if self.looked_up.is_none_or(|(id, row)| id != table.id || !begins_with(table, row, key)) {
-            self.looked_up = self.rows(table, key)?.pop().map(|row| (table.id, row));
+    ) -> Option<ValueRef<'a>> {
+        let (key, cells) = (self.key(table, terms, scope)?, Cells::of([table.columns[at].id]));
+        if self.looked_up.is_some_and(|(id, row)| id == table.id && begins_with(table, row, key)) {
+            self.source.on_read(table, key.iter().copied(), cells);
+        } else {
+            self.looked_up = self.rows(table, key, cells)?.pop().map(|row| (table.id, row));
         }
-        Some(self.looked_up.map(|(_, row)| row))
-    }
-
-    fn find(&mut self, table: &Layout, terms: &'a [Term], scope: Scope<'a>) -> Option<Rows<'a>> {
-        let key = self.key(table, terms, scope)?;
-        self.rows(table, key)
+        Some(self.looked_up.map_or(ValueRef::Null, |(_, row)| row[at]))
     }
 
     fn key(&mut self, table: &Layout, terms: &'a [Term], scope: Scope<'a>) -> Option<Row<'a>> {
@@ -347,8 +345,9 @@ impl<'a> Run<'a> {
         Some(key)
     }
 
-    /// The rows whose keys begin with these parts, as the transaction has left them.
-    fn rows(&mut self, table: &Layout, key: Row<'a>) -> Option<Rows<'a>> {
+    /// The rows whose keys begin with these parts, as the transaction has left them. Of each, only the
+    /// key and these `cells` may bear on the outcome.
+    fn rows(&mut self, table: &Layout, key: Row<'a>, cells: Cells) -> Option<Rows<'a>> {
         // Keys of other types are equal only if they are spelt alike.
         let is_plain = |value: &ValueRef| !matches!(value, ValueRef::Null | ValueRef::Real(_));
         let (arena, mut rows) = (self.arena, Rows::new());
@@ -362,6 +361,13 @@ impl<'a> Run<'a> {
             is_usable
         });
         found.map_err(|error| self.failure = Some(error)).ok()?.then_some(())?;
+        if key.len() == table.key.len() {
+            self.source.on_read(table, key.iter().copied(), cells);
+        } else {
+            self.source.on_read(table, key.iter().copied(), Cells::NONE);
+            rows.iter()
+                .for_each(|row| self.source.on_read(table, parts().map(|at| row[at]), cells));
+        }
         self.changed.correct(table, key, &mut rows).map(|()| rows)
     }
 }

@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use meshrow_model::StatementResult;
 
 use super::source::{Queries, Reader, Source};
-use super::{Calculator, Keyed};
+use super::{Calculator, Keyed, MAX_REQUEST_BYTES};
 use crate::{Limits, Line, Request, Schema, Script, Seen, Step};
 
 /// A trial runs on a thread that others need. So it takes only this many steps, of this size in all.
@@ -80,14 +80,14 @@ impl Ground<'_> {
         reader: Reader,
     ) -> Option<(StatementResult, Seen)> {
         let Self { calculator, schema, limits, dir } = self;
-        let planned = keyed.plan(request, schema).or_else(|| {
-            (!keyed.unknown.is_empty()).then(|| keyed.learn(schema, calculator))?;
-            keyed.plan(request, schema)
-        })?;
+        if keyed.plans.plan(request, schema, MAX_REQUEST_BYTES, &mut keyed.unknown).is_none() {
+            keyed.learn(schema, calculator).then_some(())?;
+        }
+        let planned = keyed.plans.plan(request, schema, MAX_REQUEST_BYTES, &mut keyed.unknown)?;
         let calculator = Calculator { sandbox: calculator.sandbox, conn: calculator.conn };
         let tables = (Source::Reader(reader), calculator);
         let (mut local, touched) =
-            keyed.run(&planned, tables, (limits, request.caller()), dir).ok()??;
+            keyed.bench.run(&planned, tables, (limits, request.caller()), dir).ok()??;
         let result = local.results.pop()?;
         let seen = Seen::of(&result).with(touched?);
         Some((result, seen))

@@ -1,0 +1,255 @@
+//! Takes in the transactions that clients' threads have [evaluated](crate::Evaluators), if they still hold.
+
+mod changed;
+mod waiting;
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::rows::{EffectReader, Op};
+use meshrow_core::threshold::{Path, Threshold};
+use meshrow_pages::Table;
+
+use self::changed::Changed;
+use self::waiting::Waiting;
+use super::{Database, Local, Step};
+use crate::rows::layout::Layout;
+use crate::rows::replica::Replica;
+use crate::sql::keyed::Terrain;
+use crate::sql::keyed::footprint::{Cells, Use};
+use crate::{Error, Evaluation, Evaluators, Request, Result};
+
+/// Changes are noted until this many commits have had no evaluation. So a node that only takes peers' rows
+/// pays nothing.
+const NOTED_COMMITS: u32 = 256;
+/// It is quicker to run the waiting writes again than to note longer effects.
+const MAX_NOTED_BYTES: usize = 256 << 10;
+
+/// Transactions wait until their effects are this long.
+const MAX_WAITING_BYTES: Threshold<usize> = Path::Spilling.at(256 << 10, 256);
+
+static EDITIONS: AtomicU64 = AtomicU64::new(0);
+
+/// The writer's side of evaluations.
+#[derive(Default)]
+pub(super) struct Lender {
+    evaluators: Option<Evaluators>,
+    terrain: Option<Arc<Terrain>>,
+    /// The writer has plans that the terrain lacks.
+    pub has_new_plans: bool,
+    changed: Changed,
+    /// How many of the open batch's steps that has.
+    noted: usize,
+    /// The number of the commit after the last batch.
+    expected: Option<u32>,
+    /// For how many more commits it notes changes.
+    wanted_for: u32,
+    reader: EffectReader<'static>,
+    waiting: Waiting,
+    taken: u64,
+}
+
+impl Lender {
+    /// The tables go back to the last commit, and only so many of the batch's steps may be done again.
+    pub fn abandon(&mut self, steps: usize) {
+        self.waiting.clear();
+        self.noted = self.noted.min(steps);
+    }
+
+    fn withdraw(&mut self) {
+        if self.terrain.take().is_some() {
+            self.evaluators.iter().for_each(|it| it.set(None));
+            self.has_new_plans = true;
+        }
+    }
+}
+
+impl Drop for Lender {
+    fn drop(&mut self) {
+        self.withdraw();
+    }
+}
+
+impl Database {
+    /// Lets other threads evaluate the statements that this database has learnt to run by key.
+    pub fn lend_to(&mut self, evaluators: Evaluators) {
+        self.lender = Lender::default();
+        (self.lender.evaluators, self.lender.has_new_plans) = (Some(evaluators), true);
+    }
+
+    /// How many evaluations it has taken.
+    pub fn count_evaluated(&self) -> u64 {
+        self.lender.taken
+    }
+
+    /// Call it once a batch has begun.
+    pub(super) fn begin_lending(&mut self) -> Result<()> {
+        if self.lender.evaluators.is_none() {
+            return Ok(());
+        }
+        let (commit, lender) = (self.next_commit(), &mut self.lender);
+        lender.changed.begin(commit);
+        // A commit that was no batch may have brought other pages.
+        let is_current = |it: &Arc<Terrain>| Arc::ptr_eq(&it.schema, &self.schema);
+        if lender.expected.replace(commit) != Some(commit) || !lender.terrain.iter().all(is_current)
+        {
+            lender.withdraw();
+        }
+        if std::mem::take(&mut lender.has_new_plans) && self.direct.edits_pages() {
+            let terrain = Arc::new(self.survey()?);
+            self.lender.evaluators.iter().for_each(|it| it.set(Some(terrain.clone())));
+            self.lender.terrain = Some(terrain);
+        }
+        Ok(())
+    }
+
+    fn survey(&mut self) -> Result<Terrain> {
+        let mut terrain = match &self.lender.terrain {
+            Some(terrain) => Terrain::clone(terrain),
+            None => {
+                self.lender.changed.forget_earlier();
+                Terrain {
+                    edition: EDITIONS.fetch_add(1, Relaxed),
+                    schema: self.schema.clone(),
+                    plans: Default::default(),
+                    tables: Default::default(),
+                    pages: self.shown_pages()?,
+                    dir: self.dir.clone(),
+                }
+            }
+        };
+        terrain.plans = self.keyed.plans.clone();
+        terrain.tables.retain(|id, _| self.keyed.bench.rules.contains_key(id));
+        for (id, rules) in &self.keyed.bench.rules {
+            if let Entry::Vacant(place) = terrain.tables.entry(*id)
+                && let Ok(table) = Table::load(&self.conn, &rules.layout.name)
+            {
+                place.insert(Arc::new(table));
+            }
+        }
+        Ok(terrain)
+    }
+
+    /// Call it once the batch's commit has its number, with all its steps.
+    pub(super) fn end_lending(&mut self, steps: &[Step]) {
+        if self.lender.evaluators.is_some() {
+            self.lender.note(steps, &self.replica);
+            self.lender.noted = 0;
+            self.lender.expected = Some(self.next_commit());
+            self.lender.wanted_for = self.lender.wanted_for.saturating_sub(1);
+        }
+    }
+
+    /// Does what [`run_request`](Self::run_request) would. Gives nothing, having changed nothing, if that
+    /// may differ from the evaluation.
+    ///
+    /// If its rows `may_wait`, the tables get them with later ones, and only then do they take room on the disk.
+    pub fn take_evaluation(
+        &mut self,
+        request: &Request,
+        Evaluation { mut local, edition, commit, uses, after, is_simple }: Evaluation,
+        stamp: HlcTimestamp,
+        may_wait: bool,
+    ) -> Result<Option<Local>> {
+        self.assert_is_open();
+        let lender = &mut self.lender;
+        lender.wanted_for = NOTED_COMMITS;
+        lender.note(&self.batch, &self.replica);
+        let is_current =
+            |it: &Arc<Terrain>| it.edition == edition && Arc::ptr_eq(&it.schema, &self.schema);
+        let since = lender.changed.since(commit);
+        let Some(since) = since.filter(|_| lender.terrain.as_ref().is_some_and(is_current)) else {
+            return Ok(None);
+        };
+        let has_changed = |hash, cells| lender.changed.has(hash, cells, since);
+        if uses.iter().any(|it| matches!(*it, Use::Read(hash, cells) if has_changed(hash, cells))) {
+            return Ok(None);
+        }
+        let waits = may_wait && is_simple && request.alone_since().is_none();
+        if !waits {
+            self.merge_waiting()?;
+        }
+        // Most hot rows are overwritten unread. Only the history needs what they now have.
+        let Lender { changed, waiting, .. } = &self.lender;
+        let stale = uses.iter().filter_map(|it| match *it {
+            Use::Kept(hash, cells) => Some(changed.has(hash, cells, since).then_some(hash)),
+            _ => None,
+        });
+        if let Some(before) = local.before.as_ref().filter(|_| stale.clone().any(|it| it.is_some()))
+        {
+            let before = waiting.refresh(before, stale, (&mut self.replica, &self.conn))?;
+            let Some(before) = before else { return Ok(None) };
+            local.before = Some(before);
+        }
+        let local = self.finish_by_key(request, local, stamp, waits)?;
+        let lender = &mut self.lender;
+        uses.iter().for_each(|it| lender.changed.note(*it));
+        (lender.noted, lender.taken) = (self.batch.len(), lender.taken + 1);
+        if waits {
+            lender.waiting.add((stamp, local.rows.clone()), &uses, &after);
+            if lender.waiting.bytes >= MAX_WAITING_BYTES.get() {
+                self.merge_waiting()?;
+            }
+        }
+        Ok(Some(local))
+    }
+
+    /// Whether the tables have yet to get some evaluations. Any other work on them must wait for that.
+    pub fn has_waiting(&self) -> bool {
+        !self.lender.waiting.txns.is_empty()
+    }
+
+    /// Gives the tables those now. It is too late to refuse any, so every error is the storage's.
+    pub fn merge_waiting(&mut self) -> Result<()> {
+        if !self.has_waiting() {
+            return Ok(());
+        }
+        let mut waiting = std::mem::take(&mut self.lender.waiting);
+        self.widen_cache(waiting.bytes)?;
+        let txns = Vec::from_iter(waiting.txns.iter().map(|(stamp, rows)| (*stamp, rows)));
+        self.merge(&txns).map_err(Error::blame_storage)?;
+        waiting.clear();
+        self.lender.waiting = waiting;
+        Ok(())
+    }
+}
+
+impl Lender {
+    /// Notes the steps of the open batch that it has yet to.
+    fn note(&mut self, steps: &[Step], replica: &Replica) {
+        for step in &steps[std::mem::replace(&mut self.noted, steps.len())..] {
+            match step {
+                Step::Sql(..) | Step::Tidy(_, false) => {}
+                Step::Rows(_, rows) => {
+                    let is_worth_it = self.wanted_for > 0 && rows.len() <= MAX_NOTED_BYTES;
+                    if !is_worth_it || self.note_effects(rows, replica).is_none() {
+                        self.changed.forget_all();
+                    }
+                }
+                Step::Schema(_) | Step::Settled(_) | Step::Tidy(_, true) | Step::Unrepeatable => {
+                    self.withdraw()
+                }
+            }
+        }
+    }
+
+    fn note_effects(&mut self, rows: &[u8], replica: &Replica) -> Option<()> {
+        let mut effects = std::mem::take(&mut self.reader).reused(rows);
+        while let Some(effect) = effects.read().ok()? {
+            // An update may spell its key otherwise.
+            let respells = |layout: &Layout| {
+                layout.key_columns().any(|key| effect.columns().any(|id| id == key.id))
+            };
+            let is_respelt =
+                effect.op == Op::Update && replica.layout(effect.table).is_some_and(respells);
+            let op = if is_respelt { Op::Insert } else { effect.op };
+            let (key, cells) =
+                (effect.key.iter().map(|it| it.as_ref()), Cells::of(effect.columns()));
+            Use::of_change((effect.table, op), key, cells, |it| self.changed.note(it));
+        }
+        self.reader = effects.reused(&[]);
+        Some(())
+    }
+}

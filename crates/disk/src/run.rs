@@ -20,6 +20,7 @@ use crate::recovery::set_aside;
 use crate::threads::server::Errand;
 use crate::threads::shared::Shared;
 use crate::writer::Writer;
+use crate::writer::command::{AllowPruning, Ask, GoOnAs, HideFile, ReplaySetAside, ShowFile};
 use crate::writer::queue::Queue;
 use crate::{Error, random_id, snapshot};
 
@@ -57,8 +58,7 @@ impl Run {
     /// Hides the file while this member's notice to leave stands.
     pub fn set_notice(&self, is_given: bool) {
         if is_given || self.shared.is_ready.load(Relaxed) {
-            let task = if is_given { hide_file } else { show_file };
-            self.enqueue(|queue| queue.tasks.push_back(Box::new(task)));
+            if is_given { self.order(HideFile) } else { self.order(ShowFile) }
         }
     }
 
@@ -86,12 +86,8 @@ impl Run {
             Action::Discard(id) => self.send(Errand::Discard(id)),
             Action::Preview { from, txn } => self.send(Errand::Preview(from, txn)),
             Action::SaveVote(vote) => self.send(Errand::SaveVote(self.member, vote)),
-            Action::JoinAnew => self.enqueue(|queue| {
-                queue.tasks.push_back(Box::new(|writer| go_on_as(writer, MemberId(random_id()?))))
-            }),
-            Action::GoOnAs(member) => self.enqueue(|queue| {
-                queue.tasks.push_back(Box::new(move |writer| go_on_as(writer, member)))
-            }),
+            Action::JoinAnew => self.order(GoOnAs(None)),
+            Action::GoOnAs(member) => self.order(GoOnAs(Some(member))),
             Action::Snapshot { donors, expelled, site } => {
                 self.tell_snapshots(snapshot::Input::Start { donors, expelled, site });
             }
@@ -103,12 +99,7 @@ impl Run {
                 let _ = self.audits.try_send(audit::Input::Frame(from, payload));
             }
             Action::KeepBack(txns) => self.enqueue(|queue| queue.schedule.keep_back(txns)),
-            Action::MayPrune(may) => self.enqueue(|queue| {
-                queue.tasks.push_back(Box::new(move |writer| {
-                    writer.may_prune = may;
-                    Ok(())
-                }))
-            }),
+            Action::MayPrune(may) => self.order(AllowPruning(may)),
             Action::Sequel(txns) => {
                 drop(self.shared.sequel.lock().as_ref().map(|it| it.send(txns)))
             }
@@ -117,17 +108,16 @@ impl Run {
             Action::State(state) => {
                 self.shared.is_ready.store(state == State::Ready, Relaxed);
                 self.tell_snapshots(snapshot::Input::State(state));
-                let task = match state {
-                    State::Joining => replay_set_aside,
-                    State::Ready => show_file,
-                    _ => return Some(action),
-                };
-                self.enqueue(|queue| queue.tasks.push_back(Box::new(task)));
+                match state {
+                    State::Joining => self.order(ReplaySetAside),
+                    State::Ready => self.order(ShowFile),
+                    _ => {}
+                }
                 return Some(action);
             }
             Action::Term(task) => return self.terms.perform(task).map(Action::Term),
             Action::Left => {
-                self.enqueue(|queue| queue.tasks.push_back(Box::new(hide_file)));
+                self.order(HideFile);
                 return Some(action);
             }
             Action::Send { .. }
@@ -184,12 +174,14 @@ impl Run {
         let _ = self.audits.send(audit::Input::Stop);
     }
 
-    /// See [`Link::on_writer`].
-    pub(crate) fn on_writer<T: Send + 'static>(
-        &self,
-        task: impl FnOnce(&mut Writer) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, Error> {
-        self.link().on_writer(task)
+    /// See [`Link::ask`].
+    pub(crate) fn ask<C: Ask>(&self, command: C) -> Result<C::Answer, Error> {
+        self.link().ask(command)
+    }
+
+    /// The same, without waiting.
+    fn order(&self, command: impl Ask) {
+        self.enqueue(|queue| queue.commands.push_back(command.unanswered()));
     }
 
     pub(crate) fn link(&self) -> Link {
@@ -214,7 +206,7 @@ impl Run {
 }
 
 /// Ends the run, so that the next engine starts as from a disk that came with all of this.
-fn replay_set_aside(writer: &mut Writer) -> Result<(), Error> {
+pub(crate) fn replay_set_aside(writer: &mut Writer) -> Result<(), Error> {
     if set_aside::awaits_replay(writer.dir)?.is_some() {
         let former = set_aside::replay(writer.dir, &mut writer.replica)?;
         writer.member = former.unwrap_or(writer.member);
@@ -225,7 +217,8 @@ fn replay_set_aside(writer: &mut Writer) -> Result<(), Error> {
 }
 
 /// Ends the run. The identity is saved with the new id, and the next engine starts as from a copy.
-fn go_on_as(writer: &mut Writer, member: MemberId) -> Result<(), Error> {
+pub(crate) fn go_on_as(writer: &mut Writer, member: Option<MemberId>) -> Result<(), Error> {
+    let member = member.map_or_else(|| random_id().map(MemberId), Ok)?;
     (writer.member, writer.restart) = (member, true);
     Ok(())
 }
@@ -237,7 +230,7 @@ pub(crate) fn show_file(writer: &mut Writer) -> Result<(), Error> {
 }
 
 /// The file of a node that has left gets no more writes, and a reader could not tell.
-fn hide_file(writer: &mut Writer) -> Result<(), Error> {
+pub(crate) fn hide_file(writer: &mut Writer) -> Result<(), Error> {
     Ok(writer.replica.db.set_hidden(true)?)
 }
 

@@ -1,6 +1,6 @@
 //! Making the rows that travel with a schema change, in one decree.
 
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use meshrow_core::control::{MAX_MIGRATION_ROWS_BYTES, MigrationRows};
@@ -15,7 +15,7 @@ use crate::client::fence::Fence;
 use crate::client::view;
 use crate::threads::shared::Shared;
 use crate::writer::Writer;
-use crate::writer::queue::Status;
+use crate::writer::command::StampMigration;
 use crate::{Error, random_id};
 
 /// What a transaction's statements do once its schema change is made.
@@ -54,7 +54,7 @@ pub fn draft(
         return Ok(Draft { results, rows: None, fence });
     }
     let before = local.before.take();
-    let rows = shared.on_writer(move |writer| stamp(writer, local))??;
+    let rows = shared.ask(StampMigration(local))??;
     let entry =
         Entry { stamp: rows.stamp, previous: 0, source, rows: rows.effects.clone(), before };
     shared.history.note_drafted(entry);
@@ -62,7 +62,10 @@ pub fn draft(
 }
 
 /// Gives the effects a stamp, and says what they knew. The outer error is the disk's.
-fn stamp(writer: &mut Writer, local: Local) -> Result<Result<MigrationRows, ApiError>, Error> {
+pub(crate) fn stamp(
+    writer: &mut Writer,
+    local: Local,
+) -> Result<Result<MigrationRows, ApiError>, Error> {
     let (db, fleet_state) = (&mut writer.replica.db, &writer.replica.fleet_state);
     let time = writer.shared.wall().max(fleet_state.clock() + 1);
     let stamp = HlcTimestamp { time, origin: OriginId(random_id()?) };
@@ -75,24 +78,4 @@ fn stamp(writer: &mut Writer, local: Local) -> Result<Result<MigrationRows, ApiE
         named => named?,
     };
     Ok(Ok(MigrationRows { stamp, settled, deps: fleet_state.frontier(), effects }))
-}
-
-impl Shared {
-    /// Runs `task` on the writer, between batches, and waits for it. An error from the task is a
-    /// failure of the disk.
-    pub fn on_writer<T: Send + 'static>(
-        &self,
-        task: impl FnOnce(&mut Writer) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, ApiError> {
-        let (done, outcome) = mpsc::channel();
-        let task = move |writer: &mut Writer| task(writer).map(|value| drop(done.send(value)));
-        let mut queue = self.queue.lock();
-        if !matches!(queue.status, Status::Running(_)) {
-            return Err(queue.refusal());
-        }
-        queue.tasks.push_back(Box::new(task));
-        drop(queue);
-        self.wake.notify_one();
-        outcome.recv().map_err(|_| self.queue.lock().refusal())
-    }
 }

@@ -23,6 +23,7 @@ use crate::client::aside::Loan;
 use crate::large::Unlogged;
 use crate::large::own::Own;
 use crate::threads::shared::Shared;
+use crate::writer::command::{Glance, Look};
 use crate::writer::queue::{self, Terms, Work};
 
 /// How far the log has been read, and what the file had got besides.
@@ -50,14 +51,8 @@ struct Staged {
 
 /// What the node holds between two batches.
 fn look(shared: &Shared) -> Result<(FleetState, Arc<Catalog>, Read), ApiError> {
-    shared.on_writer(|writer| {
-        let (replica, unlogged) = (&writer.replica, Unlogged::so_far(writer.shared));
-        Ok((
-            replica.fleet_state.clone(),
-            replica.db.catalog().clone(),
-            (replica.applied(), unlogged),
-        ))
-    })
+    let Glance { fleet_state, catalog, applied, unlogged, .. } = shared.ask(Look)?;
+    Ok((fleet_state, catalog, (applied, unlogged)))
 }
 
 impl<'a> UndoWriter<'a> {

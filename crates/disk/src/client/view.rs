@@ -1,10 +1,13 @@
 //! Private views of the database, for writes whose statements run away from the writer.
 
 use meshrow_model::ApiError;
-use meshrow_store::Workspace;
+use meshrow_store::{Exposure, Workspace};
 
+use crate::Error;
 use crate::large::peer::has_room;
 use crate::threads::shared::Shared;
+use crate::writer::Writer;
+use crate::writer::command::OpenView;
 use crate::writer::replica::Replica;
 
 /// A workspace on the latest commit that knows which transactions it holds, so that its inserts
@@ -13,21 +16,25 @@ pub fn open(shared: &Shared) -> Result<Workspace, ApiError> {
     loop {
         let mut workspace = Workspace::open(&shared.db_path)?;
         workspace.stand_by()?;
-        // Only between the writer's batches are the file and the fleet state surely in step.
-        let shown = shared.on_writer(move |writer| {
-            let has_room = has_room(writer.shared, 0);
-            let Replica { db, fleet_state, .. } = &mut writer.replica;
-            let exposure = has_room.then(|| db.still(&writer.shared.scratch()));
-            if matches!(exposure, Some(Err(_))) {
-                // If it was the file that failed, the writer must stop too.
-                db.tend()?;
-            }
-            let is_current = db.show(&mut workspace, fleet_state);
-            Ok(is_current.map(|is_current| is_current.then_some((workspace, exposure))))
-        });
-        if let Some((mut workspace, exposure)) = shown?? {
-            exposure.into_iter().flatten().for_each(|it| workspace.detach_when_in_the_way(it));
+        if let Some((mut workspace, exposure)) = shared.ask(OpenView(workspace))?? {
+            exposure.into_iter().for_each(|it| workspace.detach_when_in_the_way(it));
             return Ok(workspace);
         }
     }
+}
+
+/// Only between the writer's batches are the file and the fleet state surely in step.
+pub fn show(
+    writer: &mut Writer,
+    mut workspace: Workspace,
+) -> Result<meshrow_store::Result<Option<(Workspace, Option<Exposure>)>>, Error> {
+    let has_room = has_room(writer.shared, 0);
+    let Replica { db, fleet_state, .. } = &mut writer.replica;
+    let exposure = has_room.then(|| db.still(&writer.shared.scratch()));
+    if matches!(exposure, Some(Err(_))) {
+        // If it was the file that failed, the writer must stop too.
+        db.tend()?;
+    }
+    let is_current = db.show(&mut workspace, fleet_state);
+    Ok(is_current.map(|it| it.then_some((workspace, exposure.and_then(Result::ok)))))
 }

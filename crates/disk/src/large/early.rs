@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use super::peer::{Applied, has_room, note_loss};
 use super::{Link, Staged, Unlogged};
 use crate::Error;
+use crate::writer::Writer;
+use crate::writer::command::WeighChange;
 
 /// The log keeps all that the fork must follow, for as long as this lives.
 pub struct Early {
@@ -69,8 +71,7 @@ impl EarlyChange {
     /// It blocks. It gives nothing if the writer can make the encoded `change` quickly.
     pub(crate) fn make(link: Link, change: Vec<u8>) -> Option<Arc<Self>> {
         let copy = change.clone();
-        let heavy = link.on_writer(|it| Ok(it.replica.db.is_heavy_change(&copy).then_some(copy)));
-        let copy = heavy.ok()?.filter(|_| has_room(&link.shared, 0))?;
+        (link.ask(WeighChange(change.clone())).ok()? && has_room(&link.shared, 0)).then_some(())?;
         let mut early = Early::start(link.clone(), move |link| {
             let mut staged = link.fork()?;
             staged.db.begin()?;
@@ -100,4 +101,8 @@ impl EarlyChange {
         staged.db.commit()?;
         Ok(Some(Applied { staged, news, row_count, began }))
     }
+}
+
+pub(crate) fn is_heavy(writer: &mut Writer, change: Vec<u8>) -> Result<bool, Error> {
+    Ok(writer.replica.db.is_heavy_change(&change))
 }

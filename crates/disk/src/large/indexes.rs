@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 
 use meshrow_store::{Commit, Database, Durability};
 
+use super::Ready;
 use super::{Link, Unlogged};
 use crate::writer::Writer;
+use crate::writer::command::{EndIndexBuild, ShowIndexes};
 use crate::{Error, Stats};
 
 /// A build that has failed is tried again after this long, or ten times as long as it ran.
@@ -32,25 +34,28 @@ impl Writer<'_> {
         let work = move |link: &Link| {
             let outcome = catch_unwind(AssertUnwindSafe(|| build(link)));
             let outcome = outcome.unwrap_or_else(|_| Err(Error::Storage("it met a bug".into())));
-            let _ = link.on_writer(move |writer| {
-                writer.end_index_build(&names, began.elapsed(), outcome);
-                Ok(())
-            });
+            let _ = link.ask(EndIndexBuild(names, began.elapsed(), outcome));
         };
         Ok(Link::new(self.shared, self.origin).spawn(work)?)
     }
+}
 
-    fn end_index_build(&mut self, names: &str, took: Duration, outcome: Result<bool, Error>) {
-        let wait = if outcome.is_ok() { Duration::ZERO } else { TRY_AGAIN.max(10 * took) };
-        self.builder = Builder::Idle(Instant::now() + wait);
-        if matches!(outcome, Ok(true)) {
-            tracing::info!("built index {names} in {took:.1?}");
-        }
-        let failure = outcome.err().map(|error| {
+pub(crate) fn end_build(
+    writer: &mut Writer,
+    names: String,
+    took: Duration,
+    outcome: Result<bool, Error>,
+) -> Result<(), Error> {
+    let wait = if outcome.is_ok() { Duration::ZERO } else { TRY_AGAIN.max(10 * took) };
+    writer.builder = Builder::Idle(Instant::now() + wait);
+    if matches!(outcome, Ok(true)) {
+        tracing::info!("built index {names} in {took:.1?}");
+    }
+    let failure = outcome.err().map(|error| {
             format!("index {names} is not in use, since it could not be built ({error}). The node keeps trying")
         });
-        self.shared.stats.lock().index_error = failure.inspect(|it| tracing::warn!("{it}"));
-    }
+    writer.shared.stats.lock().index_error = failure.inspect(|it| tracing::warn!("{it}"));
+    Ok(())
 }
 
 /// Says `false` if its fork has missed a change, so that it must begin again.
@@ -60,13 +65,19 @@ fn build(link: &Link) -> Result<bool, Error> {
     staged.db.build_indexes()?;
     let _alone = link.shared.rearranging.write();
     let ready = staged.approach(link, Durability::Repeatable, || true)?;
-    link.on_writer(move |writer| match began == Unlogged::so_far(writer.shared) {
-        // The order of a live query's rows may follow its plan.
-        true => Ok(writer
-            .rearrange(ready, Commit { schema: true, ..Commit::default() })?
-            .map(|()| true)),
-        false => Ok(Ok(false)),
-    })?
+    link.ask(ShowIndexes(ready, began))?
+}
+
+pub(crate) fn show(
+    writer: &mut Writer,
+    ready: Ready,
+    began: Unlogged,
+) -> Result<Result<bool, Error>, Error> {
+    if began != Unlogged::so_far(writer.shared) {
+        return Ok(Ok(false));
+    }
+    // The order of a live query's rows may follow its plan.
+    Ok(writer.rearrange(ready, Commit { schema: true, ..Commit::default() })?.map(|()| true))
 }
 
 impl Stats {

@@ -6,13 +6,13 @@
 
 pub mod early;
 pub mod indexes;
-mod originals;
+pub(crate) mod originals;
 pub mod own;
 pub mod peer;
 pub mod preview;
-mod staged;
+pub(crate) mod staged;
 
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::{io, thread};
 
 use meshrow_core::ids::OriginId;
@@ -25,6 +25,7 @@ use crate::Error;
 use crate::snapshot::Moment;
 use crate::threads::shared::Shared;
 use crate::writer::Writer;
+use crate::writer::command::{Ask, Look};
 
 /// How another thread reaches the writer of one run.
 #[derive(Clone)]
@@ -38,23 +39,10 @@ impl Link {
         Self { shared: shared.clone(), origin }
     }
 
-    /// Runs `task` on the writer, between batches, and waits for it. An error from the task is a
-    /// failure of the disk.
-    pub fn on_writer<T: Send + 'static>(
-        &self,
-        task: impl FnOnce(&mut Writer) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, Error> {
-        let (done, outcome) = mpsc::channel();
-        let task = move |writer: &mut Writer| task(writer).map(|value| drop(done.send(value)));
-        let (mut queue, stopped) =
-            (self.shared.queue.lock(), || Error::Storage("the writer has stopped".into()));
-        if !queue.is_running(self.origin) {
-            return Err(stopped());
-        }
-        queue.tasks.push_back(Box::new(task));
-        drop(queue);
-        self.shared.wake.notify_one();
-        outcome.recv().map_err(|_| stopped())
+    /// Has the writer carry out a command between two batches, and waits for its answer.
+    pub fn ask<C: Ask>(&self, command: C) -> Result<C::Answer, Error> {
+        let answer = self.shared.ask_of(Some(self.origin), command);
+        answer.ok_or_else(|| Error::Storage("the writer has stopped".into()))
     }
 
     /// Runs `work` on a thread of its own. Peers' writes and checkpoints wait for it, so it keeps its priority.
@@ -64,7 +52,7 @@ impl Link {
     }
 
     fn log(&self) -> Result<Reader, Error> {
-        self.on_writer(|writer| Ok(writer.replica.log.reader().clone()))
+        Ok(self.ask(Look)?.log)
     }
 
     /// The file as it is now. The log must keep all that it gets from here on.

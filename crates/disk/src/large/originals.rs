@@ -8,10 +8,12 @@ use std::sync::Arc;
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::{TableId, Value};
 use meshrow_core::threshold::{Path, Threshold};
-use meshrow_store::Database;
+use meshrow_store::{Database, Original};
 
 use super::Link;
 use crate::Error;
+use crate::writer::Writer;
+use crate::writer::command::{Ask, LiftPruningLimit, LimitPruning, ReadOriginals};
 
 /// The writer looks up this many rows at a time.
 const LOT_ROWS: Threshold<usize> = Path::Forks.at(1000, 2);
@@ -25,9 +27,7 @@ pub(super) struct Originals {
 impl Originals {
     /// Call it before the fork is made.
     pub fn keep(link: &Link) -> Result<Self, Error> {
-        let limit = link.on_writer(|writer| {
-            Ok(writer.replica.db.limit_pruning(writer.replica.fleet_state.prunable()))
-        })?;
+        let limit = link.ask(LimitPruning)?;
         Ok(Self { link: link.clone(), limit })
     }
 
@@ -38,10 +38,7 @@ impl Originals {
         keys: &[(TableId, Vec<Value>)],
     ) -> Result<(), Error> {
         for lot in keys.chunks(LOT_ROWS.get()).map(<[_]>::to_vec) {
-            let originals = self.link.on_writer(|writer| {
-                let each = lot.into_iter().map(|(id, key)| writer.replica.db.original(id, key));
-                Ok(each.collect::<Result<Vec<_>, _>>())
-            })?;
+            let originals = self.link.ask(ReadOriginals(lot))?;
             originals?.into_iter().try_for_each(|original| fork.restore(original))?;
         }
         Ok(())
@@ -52,10 +49,23 @@ impl Drop for Originals {
     /// The writer drops the limit, so that an idle one goes on pruning too.
     fn drop(&mut self) {
         let (limit, shared) = (std::mem::take(&mut self.limit), &self.link.shared);
-        shared.queue.lock().tasks.push_back(Box::new(|_| {
-            drop(limit);
-            Ok(())
-        }));
+        shared.queue.lock().commands.push_back(LiftPruningLimit(limit).unanswered());
         shared.wake.notify_one();
     }
+}
+
+pub(crate) fn limit_pruning(Writer { replica, .. }: &mut Writer) -> Result<Arc<Micros>, Error> {
+    Ok(replica.db.limit_pruning(replica.fleet_state.prunable()))
+}
+
+pub(crate) fn lift_limit(_: &mut Writer, limit: Arc<Micros>) -> Result<(), Error> {
+    drop(limit);
+    Ok(())
+}
+
+pub(crate) fn read(
+    writer: &mut Writer,
+    keys: Vec<(TableId, Vec<Value>)>,
+) -> Result<meshrow_store::Result<Vec<Original>>, Error> {
+    Ok(keys.into_iter().map(|(id, key)| writer.replica.db.original(id, key)).collect())
 }

@@ -18,6 +18,8 @@ use super::preview::Merged;
 use super::{Link, Ready, Staged, Unlogged};
 use crate::Error;
 use crate::threads::shared::Shared;
+use crate::writer::Writer;
+use crate::writer::command::TakePrepared;
 use crate::writer::replica::{Replica, carry_out};
 
 /// How often it starts again because of a change that its fork has missed.
@@ -69,13 +71,15 @@ pub fn start(link: Link, txn: Txn) -> bool {
     let work = move |link: &Link| {
         let outcome = catch_unwind(AssertUnwindSafe(|| prepare(link, &txn)));
         let prepared = outcome.ok().and_then(|it| it.inspect_err(note_loss).ok());
-        let _ = link.on_writer(|writer| {
-            writer.replica.prepared = prepared;
-            writer.shared.queue.lock().schedule.on_prepared();
-            Ok(())
-        });
+        let _ = link.ask(TakePrepared(prepared));
     };
     has_room && link.spawn(work).is_ok()
+}
+
+pub(crate) fn take_prepared(writer: &mut Writer, prepared: Option<Prepared>) -> Result<(), Error> {
+    writer.replica.prepared = prepared;
+    writer.shared.queue.lock().schedule.on_prepared();
+    Ok(())
 }
 
 /// A fork that has the transaction, and has yet to follow the log.

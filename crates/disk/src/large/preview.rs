@@ -17,6 +17,7 @@ use super::early::Early;
 use super::originals::Originals;
 use super::peer::{Applied, has_room};
 use crate::Error;
+use crate::writer::command::Look;
 use crate::writer::queue;
 
 /// How long a fork waits for all that the preview's origin held, and how often it looks.
@@ -168,8 +169,7 @@ impl Merged {
         let merged = link.shared.merged.lock().take_if(is_its);
         let Some(Self { preview, base, early, .. }) = merged else { return Ok(None) };
         // The preview has beaten all that the fork had, and the transaction must do so too.
-        let (stamp, catalog) =
-            (txn.stamp(), link.on_writer(|it| Ok(it.replica.db.catalog().clone()))?);
+        let (stamp, catalog) = (txn.stamp(), link.ask(Look)?.catalog);
         let base = base.get().filter(|base| base.0 < stamp.time && base.1 == catalog);
         let Some((_, _, originals)) = base else { return Ok(None) };
         let Some(amendments) = Amendments::find(&catalog, preview.rows(), txn.rows())? else {

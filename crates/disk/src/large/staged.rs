@@ -13,6 +13,8 @@ use meshrow_store::{Commit, Database, Durability, Publication, StagedFile};
 use super::Link;
 use crate::Error;
 use crate::client::replies;
+use crate::writer::Writer;
+use crate::writer::command::{BeginPublication, Glance, Look};
 use crate::writer::replica::{Replica, carry_out_decree};
 
 /// The writer takes over once the staged file is within this much log of the live one.
@@ -65,8 +67,7 @@ impl Staged {
         begun: Option<Publication>,
         is_due: impl FnMut() -> bool,
     ) -> Result<Ready, Error> {
-        let (log, pruned) =
-            link.on_writer(|it| Ok((it.replica.log.reader().clone(), it.replica.db.pruned())))?;
+        let Glance { log, pruned, .. } = link.ask(Look)?;
         let (mut staged, began) = (Self { db: self.db.into_fork()?, ..self }, Instant::now());
         for _ in 0..MAX_ROUNDS {
             if !staged.is_level(&log) {
@@ -119,23 +120,8 @@ impl Staged {
             let is_patient = began.elapsed() < HELD_PATIENCE;
             let looks = Instant::now() >= look_at;
             look_at += HELD_PAUSE * u32::from(looks);
-            let (publication, staged) = link.on_writer(move |writer| {
-                let live = &mut writer.replica.db;
-                // Another program's read may never end, so all large work together waits only once for it.
-                let is_patient =
-                    is_patient && live.wal_held_from_outside_for() < Some(HELD_PATIENCE);
-                // The read may have been this work's own. If each kept the WAL from starting over, it would only grow.
-                let is_held =
-                    is_patient && live.wal_held_for().is_some() && live.usage()?.wal > LONG_WAL;
-                if is_held && looks {
-                    live.look_at_held_read()?;
-                }
-                Ok(match writer.room.is_waiting() {
-                    true => Err(Error::Storage("the node is waiting for room on its disk".into())),
-                    false if is_held || live.is_wal_ending() => Ok((None, self)),
-                    false => Ok((live.begin_publication(&self.db, how)?, self)),
-                })
-            })??;
+            let (publication, staged) =
+                link.ask(BeginPublication(self, how, Patience { is_patient, looks }))??;
             if let Some(publication) = publication {
                 return Ok(Ready { staged, publication });
             }
@@ -257,4 +243,33 @@ impl Draft for Tables<'_> {
         self.apply_gathered()?;
         carry_out_decree(self.db, decree).map(drop)
     }
+}
+
+/// How a publication waits for a read that holds the WAL.
+pub struct Patience {
+    is_patient: bool,
+    /// Whether to look if that read has ended.
+    looks: bool,
+}
+
+/// Gives the fork back, with no publication if it must be asked for again.
+pub(crate) fn begin(
+    writer: &mut Writer,
+    staged: Staged,
+    how: Durability,
+    Patience { is_patient, looks }: Patience,
+) -> Result<Result<(Option<Publication>, Staged), Error>, Error> {
+    let live = &mut writer.replica.db;
+    // Another program's read may never end, so all large work together waits only once for it.
+    let is_patient = is_patient && live.wal_held_from_outside_for() < Some(HELD_PATIENCE);
+    // The read may have been this work's own. If each kept the WAL from starting over, it would only grow.
+    let is_held = is_patient && live.wal_held_for().is_some() && live.usage()?.wal > LONG_WAL;
+    if is_held && looks {
+        live.look_at_held_read()?;
+    }
+    Ok(match writer.room.is_waiting() {
+        true => Err(Error::Storage("the node is waiting for room on its disk".into())),
+        false if is_held || live.is_wal_ending() => Ok((None, staged)),
+        false => Ok((live.begin_publication(&staged.db, how)?, staged)),
+    })
 }

@@ -6,13 +6,16 @@ use meshrow_store::DirectInstall;
 
 use super::{Context, install};
 use crate::Error;
+use crate::writer::Writer;
+use crate::writer::command::{AdoptSnapshot, BeginAdoption};
 
 /// Gives `None` if the node holds anything.
 pub fn begin(context: &Context) -> Result<Option<DirectInstall>, Error> {
-    context.run.on_writer(|writer| {
-        let replica = &mut writer.replica;
-        Ok(replica.fleet_state.is_empty().then(|| replica.db.begin_direct_install()).transpose()?)
-    })
+    context.run.ask(BeginAdoption)
+}
+
+pub fn begin_install(Writer { replica, .. }: &mut Writer) -> Result<Option<DirectInstall>, Error> {
+    Ok(replica.fleet_state.is_empty().then(|| replica.db.begin_direct_install()).transpose()?)
 }
 
 pub fn finish(
@@ -22,13 +25,20 @@ pub fn finish(
     recent: Vec<Txn>,
 ) -> Result<(), Error> {
     direct_install.sync()?;
-    // The outer error is the live file's, and the inner only the snapshot's.
-    context.run.on_writer(move |writer| {
-        if let Err(error) = writer.replica.db.check_direct_install(&direct_install) {
-            return Ok(Err(error.into()));
-        }
-        writer.replica.adopt(direct_install, donor, &recent)?;
-        writer.shared.refusals.lock().clear();
-        install::announce(writer).map(Ok)
-    })?
+    context.run.ask(AdoptSnapshot(direct_install, donor, recent))?
+}
+
+/// The outer error is the live file's, and the inner only the snapshot's.
+pub fn take_pages(
+    writer: &mut Writer,
+    direct_install: DirectInstall,
+    donor: FleetState,
+    recent: Vec<Txn>,
+) -> Result<Result<(), Error>, Error> {
+    if let Err(error) = writer.replica.db.check_direct_install(&direct_install) {
+        return Ok(Err(error.into()));
+    }
+    writer.replica.adopt(direct_install, donor, &recent)?;
+    writer.shared.refusals.lock().clear();
+    install::announce(writer).map(Ok)
 }

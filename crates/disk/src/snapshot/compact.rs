@@ -14,6 +14,7 @@ use super::check_room;
 use super::moment::Moment;
 use crate::large::{Ready, Staged, Unlogged};
 use crate::writer::Writer;
+use crate::writer::command::{CutWal, Look, ShowCompacted};
 use crate::{Error, Run};
 
 /// How long to wait for the checkpoint that cuts the file. After that a later one does.
@@ -49,8 +50,7 @@ impl Run {
         let began = Unlogged::so_far(&self.shared);
         let Err(error) = self.pack_and_install(began) else { return Ok(true) };
         // The writer counts those rows a moment after they have spoilt the copy.
-        let is_spoilt =
-            self.on_writer(move |it| Ok(Unlogged::so_far(it.shared).rows != began.rows));
+        let is_spoilt = self.ask(Look).map(|it| it.unlogged.rows != began.rows);
         if matches!(is_spoilt, Ok(true)) { Ok(false) } else { Err(error) }
     }
 
@@ -76,12 +76,12 @@ impl Run {
         let staged = Staged { db, _file: Some(file), donor: fleet_state, position };
         let _alone = self.shared.rearranging.write();
         let ready = staged.approach(&self.link(), Durability::Synced, || true)?;
-        self.on_writer(move |writer| take_over(writer, ready, began))?
+        self.ask(ShowCompacted(ready, began))?
     }
 
     fn await_cut(&self) -> Result<(), Error> {
         let began = Instant::now();
-        while !self.on_writer(move |it| cut(it, began.elapsed()))? && began.elapsed() < CUT_TIME {
+        while !self.ask(CutWal(began.elapsed()))? && began.elapsed() < CUT_TIME {
             std::thread::sleep(CUT_PAUSE);
         }
         Ok(())
@@ -105,7 +105,7 @@ fn pack(from: &mut Connection, scratch: &Path, to: &Path) -> Result<(), Error> {
 }
 
 /// The outer error is the live file's, and the inner only the copy's.
-fn take_over(
+pub fn take_over(
     writer: &mut Writer,
     ready: Ready,
     began: Unlogged,
@@ -121,7 +121,7 @@ fn take_over(
 }
 
 /// Takes checkpoints a step further, and says whether the file and its WAL have been cut, or reads prevent it.
-fn cut(writer: &mut Writer, waited: Duration) -> Result<bool, Error> {
+pub fn cut(writer: &mut Writer, waited: Duration) -> Result<bool, Error> {
     let db = &mut writer.replica.db;
     db.tend()?;
     let is_cut = match db.usage()?.wal < SHORT_WAL {

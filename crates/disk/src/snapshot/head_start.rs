@@ -10,6 +10,8 @@ use meshrow_store::{Arrived, Database, Publication};
 
 use super::{Context, chunk_spool};
 use crate::Error;
+use crate::writer::Writer;
+use crate::writer::command::BeginEarlyPublication;
 
 /// It begins once the rest of the image should take this long, and gives up after twice that.
 const SPAN: Duration = Duration::from_secs(20);
@@ -50,11 +52,7 @@ impl HeadStart {
         if (self.db_bytes as f64 - done) * spent < done * SPAN.as_secs_f64() {
             // Besides the usual room, each page that the merge changes needs a second frame.
             chunk_spool::check_room(&context.dir.scratch(), self.db_bytes.saturating_mul(9) / 2)?;
-            self.publication = context.run.on_writer(|writer| {
-                let live = &mut writer.replica.db;
-                let may_begin = !writer.room.is_waiting() && !live.is_wal_ending();
-                Ok(if may_begin { live.begin_early_publication(file)? } else { None })
-            })?;
+            self.publication = context.run.ask(BeginEarlyPublication(file))?;
             self.publication.iter().for_each(|_| self.since = Instant::now());
         }
         Ok(true)
@@ -65,4 +63,10 @@ impl HeadStart {
         self.publication.iter_mut().try_for_each(|it| it.turn_to(draft))?;
         Ok(self.publication)
     }
+}
+
+pub fn begin(writer: &mut Writer, file: Arrived) -> Result<Option<Publication>, Error> {
+    let live = &mut writer.replica.db;
+    let may_begin = !writer.room.is_waiting() && !live.is_wal_ending();
+    Ok(if may_begin { live.begin_early_publication(file)? } else { None })
 }

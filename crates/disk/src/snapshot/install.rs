@@ -27,6 +27,7 @@ use crate::client::replies;
 use crate::directory::identity::Identity;
 use crate::large::{Ready, Staged};
 use crate::writer::Writer;
+use crate::writer::command::{Freeze, MergeSnapshot, ReplaceBySnapshot};
 use crate::{Error, random_id, stranded};
 
 /// How long a draft waits for the engine to begin its sequel.
@@ -63,7 +64,7 @@ pub fn replace_with(context: &Context, donor: FleetState, image: Received) -> Re
     replies::create_table(&mut db)?;
     let staged = Staged { db, _file: Some(image.staged), donor, position: 0 };
     let ready = staged.without_log(&context.run.link())?;
-    context.run.on_writer(move |writer| replace(writer, ready, &image.recent))?
+    context.run.ask(ReplaceBySnapshot(ready, image.recent))?
 }
 
 /// Merges an image of pages with this node's state. The work on this node's side begins at once.
@@ -106,6 +107,10 @@ pub fn merge_changes(
     staged.finish(context, manifest, recent, (sequel, None))
 }
 
+pub fn freeze(writer: &mut Writer) -> Result<rusqlite::Connection, Error> {
+    writer.replica.freeze()
+}
+
 fn refused(why: &str) -> Error {
     Error::Storage(why.into())
 }
@@ -134,7 +139,7 @@ fn merge_into_image(
             staged.yield_to(&db)?;
         }
         // Replies that come later are in the log, and repeating some does no harm.
-        let live = context.run.on_writer(|writer| writer.replica.freeze())?;
+        let live = context.run.ask(Freeze)?;
         replies::copy(&live, &mut db)?;
         Ok((Staged { db, _file: Some(staged), donor: donor.clone(), position }, recent))
     };
@@ -180,7 +185,7 @@ impl Staged {
         let followed = began.elapsed();
         tracing::debug!("the snapshot took {} later transactions along", sequel.taken().len());
         recent.extend_from_slice(sequel.taken());
-        run.on_writer(move |writer| go_live(writer, ready, (&image, &sequel), &recent))??;
+        run.ask(MergeSnapshot(ready, image, sequel, recent))??;
         let waited = began.elapsed() - followed;
         tracing::info!(
             "replayed the log on the snapshot in {followed:.1?}; writes waited {waited:.1?}"
@@ -292,12 +297,14 @@ fn by_damage(failure: Failure<Error>) -> Result<Result<(), Error>, Error> {
     }
 }
 
-fn go_live(
+pub fn go_live(
     writer: &mut Writer,
     ready: Ready,
-    (image, sequel): (&Manifest, &Sequel),
-    recent: &[Txn],
+    image: Manifest,
+    sequel: Sequel,
+    recent: Vec<Txn>,
 ) -> Result<Result<(), Error>, Error> {
+    let (image, sequel, recent) = (&image, &sequel, &recent[..]);
     let mut files = Files { writer, ready: Some(ready), recent };
     if let Err(failure) = install::finish_merge(&mut files, image, sequel) {
         return by_damage(failure);
@@ -316,10 +323,14 @@ pub(super) fn announce(writer: &mut Writer) -> Result<(), Error> {
 }
 
 /// Ends the run, unless the snapshot is refused.
-fn replace(writer: &mut Writer, ready: Ready, recent: &[Txn]) -> Result<Result<(), Error>, Error> {
+pub fn replace(
+    writer: &mut Writer,
+    ready: Ready,
+    recent: Vec<Txn>,
+) -> Result<Result<(), Error>, Error> {
     let donor = ready.staged.donor.clone();
     if let Err(failure) =
-        install::replace(&mut Files { writer, ready: Some(ready), recent }, &donor)
+        install::replace(&mut Files { writer, ready: Some(ready), recent: &recent }, &donor)
     {
         return by_damage(failure);
     }

@@ -1,18 +1,18 @@
 //! The thread that carries out what [`meshrow_core::transfer`] decides.
 
-mod adopt;
+pub(crate) mod adopt;
 mod changes;
 mod chunk_spool;
-mod compact;
+pub(crate) mod compact;
 mod difference;
-mod head_start;
+pub(crate) mod head_start;
 mod inbound;
-mod install;
+pub(crate) mod install;
 mod leftover;
 pub(crate) mod load;
 mod make;
 mod memory;
-mod moment;
+pub(crate) mod moment;
 mod progress;
 mod receive;
 mod spare;

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use meshrow_core::fleet_state::FleetState;
 use meshrow_log::Position;
-use meshrow_store::PageSnapshot;
+use meshrow_store::{Exposure, PageSnapshot};
 
 use crate::large::Link;
+use crate::writer::Writer;
+use crate::writer::command::TakeStill;
 use crate::{Error, Run};
 
 /// It holds no read open, which would make the WAL grow and slow every lookup.
@@ -23,17 +25,19 @@ impl Moment {
     }
 
     pub fn through(link: &Link) -> Result<Self, Error> {
-        let scratch = link.shared.scratch();
-        let (pages, fleet_state, position) = link.on_writer(move |writer| {
-            let replica = &mut writer.replica;
-            replica.save_fleet_state()?;
-            let pages = replica.db.still(&scratch);
-            if pages.is_err() {
-                // If it was the file that failed, the writer must stop too.
-                replica.db.tend()?;
-            }
-            Ok((pages, replica.fleet_state.clone(), replica.applied()))
-        })?;
+        let (pages, fleet_state, position) = link.ask(TakeStill)?;
         Ok(Self { pages: pages?.finish()?, fleet_state, position })
     }
+}
+
+pub fn take_still(
+    Writer { replica, shared, .. }: &mut Writer,
+) -> Result<(meshrow_store::Result<Exposure>, FleetState, Position), Error> {
+    replica.save_fleet_state()?;
+    let pages = replica.db.still(&shared.scratch());
+    if pages.is_err() {
+        // If it was the file that failed, the writer must stop too.
+        replica.db.tend()?;
+    }
+    Ok((pages, replica.fleet_state.clone(), replica.applied()))
 }

@@ -12,7 +12,7 @@ pub mod describe;
 mod discard;
 mod earlier;
 pub mod given_up;
-mod replay;
+pub(crate) mod replay;
 pub mod retries;
 mod rivals;
 pub mod salvaged;

@@ -1,7 +1,7 @@
 //! Writes stranded transactions again, each as one new transaction.
 
 pub(super) mod record;
-mod released;
+pub(crate) mod released;
 pub(super) mod seen;
 
 use std::collections::HashSet;
@@ -28,6 +28,7 @@ use super::earlier::before_renames;
 use super::retries::{MAY_BE_RETRIED, may_be_retried};
 use super::rivals::Rivals;
 use super::{Fate, LISTED, Stranded, columns, plain, stamp_of, stamps};
+use crate::writer::command::{Glance, Look};
 use crate::writer::queue::{Terms, Work};
 use crate::{Error, Written};
 
@@ -166,9 +167,7 @@ impl Stranded<'_> {
         let are_joined = self.count_whole().map_err(plain)? < all.len();
         let mut units = all.chunks(if are_joined { all.len() } else { 1 }).peekable();
         let given_up = record::given_up(&self.conn).map_err(plain)?;
-        let (catalog, fleet_state) = self.shared.on_writer(|writer| {
-            Ok((writer.replica.db.catalog().clone(), writer.replica.fleet_state.clone()))
-        })?;
+        let Glance { catalog, fleet_state, .. } = self.shared.ask(Look)?;
         let as_described = &before_renames(&catalog, renames)?;
         let fitter =
             Fitter { catalog: &catalog, as_described, fleet_state: &fleet_state, force, renames };
@@ -178,14 +177,7 @@ impl Stranded<'_> {
         let (mut outcome, skipped) = (StrandedOutcome::default(), Arc::default());
         while units.peek().is_some() {
             if let Some(rivals) = &rivals {
-                let (log, end, fleet_state) = self.shared.on_writer(|writer| {
-                    let replica = &writer.replica;
-                    Ok((
-                        replica.log.reader().clone(),
-                        replica.log.end(),
-                        replica.fleet_state.clone(),
-                    ))
-                })?;
+                let Glance { log, end, fleet_state, .. } = self.shared.ask(Look)?;
                 rivals.lock().read(&log, end, &fleet_state)?;
             }
             let submit = |unit: &[HlcTimestamp], turn| {
@@ -327,7 +319,7 @@ impl Stranded<'_> {
     }
 
     fn rivals(&self, catalog: Arc<Catalog>, fleet: &FleetState) -> Result<Rivals, ApiError> {
-        let log = self.shared.on_writer(|writer| Ok(writer.replica.log.reader().clone()))?;
+        let log = self.shared.ask(Look)?.log;
         let learn = |seen: &mut Seen| _ = seen.by_log(Some(&log), &self.shared.history, fleet);
         let seen = Seen::update(&self.conn, learn).map_err(plain)?;
         let sql = "SELECT time, origin FROM settled WHERE NOT is_discarded";

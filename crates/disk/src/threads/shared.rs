@@ -23,6 +23,7 @@ use crate::directory::scratch_in;
 use crate::integrity::audit::refusals::Refusals;
 use crate::large::early::EarlyChange;
 use crate::large::preview::Merged;
+use crate::writer::command::{Ask, Drain};
 use crate::writer::queue::{Queue, Status, Terms, Work, Write};
 use crate::writer::trim::OnPeers;
 use crate::{Error, Notice, Options, Stats, Written};
@@ -145,6 +146,24 @@ impl Shared {
         Ok(answer)
     }
 
+    /// Has the writer carry out a command between two batches, and waits for its answer.
+    pub fn ask<C: Ask>(&self, command: C) -> Result<C::Answer, ApiError> {
+        self.ask_of(None, command).ok_or_else(|| self.queue.lock().refusal())
+    }
+
+    /// The same, but only of the run with this origin, if one is given. Gives nothing once that has stopped.
+    pub fn ask_of<C: Ask>(&self, origin: Option<OriginId>, command: C) -> Option<C::Answer> {
+        let ((reply, answer), mut queue) = (mpsc::channel(), self.queue.lock());
+        if !matches!(queue.status, Status::Running(it) if origin.is_none_or(|origin| origin == it))
+        {
+            return None;
+        }
+        queue.commands.push_back(command.answered_to(reply));
+        drop(queue);
+        self.wake.notify_one();
+        answer.recv().ok()
+    }
+
     /// What history keeps of a request. Call it before the request runs.
     pub fn source_of(&self, request: &Request) -> Source {
         let held = self.history.held(|| Held::of(&self.committed.lock().fleet_state));
@@ -207,11 +226,11 @@ impl Shared {
         }
     }
 
-    /// Makes the writer wait for the publisher, as it does before any task.
+    /// Makes the writer wait for the publisher, as it does before any command.
     pub fn call_for_drain(&self, origin: OriginId) {
         let mut queue = self.queue.lock();
-        if queue.is_running(origin) && queue.tasks.is_empty() {
-            queue.tasks.push_back(Box::new(|_| Ok(())));
+        if queue.is_running(origin) && queue.commands.is_empty() {
+            queue.commands.push_back(Drain.unanswered());
             self.wake.notify_one();
         }
     }
@@ -245,7 +264,7 @@ impl meshrow_store::Rivals for Shared {
     fn are_waiting(&self) -> bool {
         let queue = self.queue.lock();
         queue.schedule.has_pressing_job()
-            || !queue.tasks.is_empty()
+            || !queue.commands.is_empty()
             || queue.failure.is_some()
             || !matches!(queue.status, Status::Running(_))
     }

@@ -1,6 +1,7 @@
-//! The writer's loop: batches, and the tasks and chores between them.
+//! The writer's loop: batches, and the commands and chores between them.
 
 pub(crate) mod batch;
+pub(crate) mod command;
 mod gathering;
 mod lone_client;
 mod own_core;
@@ -70,7 +71,7 @@ pub struct Writer<'a> {
     publisher: Publisher,
     pub replica: Replica,
     pub witness: Witness,
-    /// Set by a task to end this origin and open the directory again.
+    /// Set by a command to end this origin and open the directory again.
     pub restart: bool,
     pub room: Room,
     pub trim: Trim,
@@ -182,8 +183,8 @@ impl<'a> Writer<'a> {
                 }
                 self.save_at.get_or_insert_with(|| Instant::now() + SAVE_AFTER);
             }
-            let task = self.shared.queue.lock().tasks.pop_front();
-            task.map(|task| self.drain().and_then(|()| task(self))).transpose()?;
+            let command = self.shared.queue.lock().commands.pop_front();
+            command.map(|it| self.drain().and_then(|()| it.run(self))).transpose()?;
         }
         Ok(())
     }
@@ -193,8 +194,8 @@ impl<'a> Writer<'a> {
         // The read may be that of the node's own large work, which can end only through the writer.
         self.replica.db.end_publication();
         self.replica.prepared = None;
-        let tasks = std::mem::take(&mut self.shared.queue.lock().tasks);
-        tasks.into_iter().try_for_each(|task| task(self))?;
+        let commands = std::mem::take(&mut self.shared.queue.lock().commands);
+        commands.into_iter().try_for_each(|it| it.run(self))?;
         *self.shared.busy_since.lock() = None;
         std::thread::sleep(2 * room::LOOK_EVERY);
         self.shared.queue.lock().failure.take().map_or(Ok(()), Err)
@@ -228,7 +229,7 @@ impl<'a> Writer<'a> {
         let pause = queue.gathering.pause(now()).filter(|_| queue.schedule.has_only_new_writes());
         let may_wait = pause.is_some() || !queue.schedule.has_next(now());
         if may_wait
-            && queue.tasks.is_empty()
+            && queue.commands.is_empty()
             && queue.failure.is_none()
             && queue.is_running(self.origin)
         {

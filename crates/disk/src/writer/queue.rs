@@ -18,7 +18,7 @@ use crate::client::fence::Fences;
 use crate::client::replies::Key;
 use crate::large::own::Own;
 use crate::stranded::Replay;
-use crate::writer::Writer;
+use crate::writer::command::{Ask, Command, RefuseWaitingWrites};
 use crate::writer::gathering::Gathering;
 use crate::{Error, Written};
 
@@ -32,9 +32,6 @@ pub fn now() -> Duration {
 }
 
 pub type Reply = oneshot::Sender<Result<Written, ApiError>>;
-
-/// Work for the writer between batches. An error is a failure of the disk.
-pub type Task = Box<dyn FnOnce(&mut Writer) -> Result<(), Error> + Send>;
 
 pub enum Work {
     /// With the longest that it may run. Its client keeps a clone, so that the thread that
@@ -158,7 +155,7 @@ pub struct Queue {
     pub status: Status,
     /// A failure on another thread, for the writer to act on.
     pub failure: Option<Error>,
-    pub tasks: VecDeque<Task>,
+    pub commands: VecDeque<Command>,
     /// What writes get while the writer waits for room on the disk.
     suspended: Option<ApiError>,
     /// The node is stopping, so the writer serves only its engine.
@@ -243,18 +240,13 @@ impl Queue {
         self.has_ended_writes = true;
         if matches!(self.status, Status::Running(_)) && self.suspended.is_none() {
             self.last_writes = Some(sender);
-            self.tasks.push_front(Box::new(|writer| {
-                let mut queue = writer.shared.queue.lock();
-                let refusal = queue.refusal();
-                queue.refuse_all(&refusal);
-                Ok(())
-            }));
+            self.commands.push_front(RefuseWaitingWrites.unanswered());
         }
         ended
     }
 
     /// No batch may be open, unless the disk is being stopped.
-    fn refuse_all(&mut self, refusal: &ApiError) {
+    pub(super) fn refuse_all(&mut self, refusal: &ApiError) {
         let writes = self
             .aside
             .take()
@@ -271,7 +263,7 @@ impl Queue {
             self.status = status;
         }
         self.refuse_all(&self.refusal());
-        self.tasks.clear();
+        self.commands.clear();
         (self.schedule, self.suspended) = Default::default();
     }
 

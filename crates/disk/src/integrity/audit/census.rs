@@ -15,6 +15,7 @@ use super::shown::Shown;
 use super::{Audit, REST};
 use crate::Error;
 use crate::stranded::describe::literal;
+use crate::writer::command::ShowFile;
 
 /// How long it waits for members whose word could change the outcome. They may only be restarting.
 const GRACE: Duration = Duration::from_secs(10);
@@ -153,7 +154,7 @@ impl Audit<'_> {
     /// majority. A difference that has merely ended lifts nothing, since other rows may have one.
     pub(super) fn review_refusals(&mut self, catalog: &Catalog) -> Result<(), Error> {
         if self.run.shared.refusals.lock().fit_to(catalog) {
-            self.run.on_writer(crate::run::show_file)?;
+            self.run.ask(ShowFile)?;
         }
         if self.recounted.elapsed() < REST + RECOUNT_FOR_MEMBER * self.peers.len() as u32 {
             return Ok(());

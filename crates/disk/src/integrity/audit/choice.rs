@@ -2,7 +2,7 @@
 //!
 //! The rows keep their versions, so a write that is on its way wins or loses as it would have.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -15,6 +15,8 @@ use super::message::{Key, MAX_KEYS, Subject};
 use super::refusals::Refusal;
 use super::shown::{Shown, show_beside};
 use super::{Audit, Input, displaced};
+use crate::writer::Writer;
+use crate::writer::command::{ReplaceRows, Settle};
 use crate::writer::replica::Replica;
 use crate::{Error, Run};
 
@@ -65,7 +67,7 @@ impl Audit<'_> {
                 let file = displaced::path(&self.run.shared.db_path, time);
                 let rows = self.take_table(table, from, &file)?;
                 // These changes are in no log, so a power cut must not take them.
-                self.run.on_writer(|writer| writer.replica.settle())?;
+                self.run.ask(Settle)?;
                 Ok(Outcome { rows, kept_in: (rows > 0).then(|| file.display().to_string()) })
             }
         }
@@ -123,15 +125,22 @@ impl Audit<'_> {
                 *first = whole;
             }
             let (rows, file) = (keys.into_iter().zip(answers.remove(0)).collect(), file.to_owned());
-            *taken += self.run.on_writer(move |writer| {
-                let taken = replace(&mut writer.replica, subject, rows, &file)?;
-                // Here, so that no fork that lacks them can be shown first.
-                writer.shared.stats.lock().rows_mended += taken.as_ref().unwrap_or(&0);
-                Ok(taken)
-            })??;
+            *taken += self.run.ask(ReplaceRows(subject, rows, file))??;
         }
         Ok(is_clean.then_some(until))
     }
+}
+
+pub fn take(
+    writer: &mut Writer,
+    subject: Subject,
+    rows: Vec<(Key, Shown)>,
+    displaced: PathBuf,
+) -> Result<Result<u64, Error>, Error> {
+    let taken = replace(&mut writer.replica, subject, rows, &displaced)?;
+    // Here, so that no fork that lacks them can be shown first.
+    writer.shared.stats.lock().rows_mended += taken.as_ref().unwrap_or(&0);
+    Ok(taken)
 }
 
 /// This node's row, and what `chosen` has become since, if the two contradict each other and this node can take

@@ -11,6 +11,8 @@ use super::Audit;
 use super::message::{self, Answer, BUCKETS, Key, MAX_BYTES, Question, Subject};
 use super::shown::{History, Shown, show_beside};
 use crate::Error;
+use crate::writer::Writer;
+use crate::writer::command::ShowBeside;
 
 /// How often it looks at rows that other changes have made on the peer, and how long it waits in between.
 const LOOKS: usize = 3;
@@ -19,7 +21,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 const WAITS: usize = 10;
 
 /// What this node has under some keys, and what each of some peers has there.
-type Heard = (Vec<Shown>, Vec<Vec<Shown>>);
+pub type Heard = (Vec<Shown>, Vec<Vec<Shown>>);
 
 impl Audit<'_> {
     /// The end of the next range, and the keys in it whose rows are not the peer's, for whatever
@@ -164,13 +166,9 @@ impl Audit<'_> {
         &self,
         subject: Subject,
         keys: &[Key],
-        mut answers: Vec<Vec<Shown>>,
+        answers: Vec<Vec<Shown>>,
     ) -> Result<Option<Heard>, Error> {
-        let keys = keys.to_vec();
-        self.run.on_writer(move |writer| {
-            let own = show_beside(&mut writer.replica, subject, &keys, &mut answers, MAX_BYTES);
-            Ok(own.map(|own| (own, answers)))
-        })
+        self.run.ask(ShowBeside(subject, keys.to_vec(), answers))
     }
 
     fn ask_to_show(
@@ -183,4 +181,14 @@ impl Audit<'_> {
         let question = Question::Show { keys: keys.to_vec(), with_rows };
         self.ask(peer, subject, question)?.into_shown(keys.len())
     }
+}
+
+pub fn beside(
+    writer: &mut Writer,
+    subject: Subject,
+    keys: Vec<Key>,
+    mut answers: Vec<Vec<Shown>>,
+) -> Result<Option<Heard>, Error> {
+    let own = show_beside(&mut writer.replica, subject, &keys, &mut answers, MAX_BYTES);
+    Ok(own.map(|own| (own, answers)))
 }

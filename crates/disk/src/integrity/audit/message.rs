@@ -7,6 +7,8 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
 use super::shown::{Shown, show, show_whole};
+use crate::writer::Writer;
+use crate::writer::command::{ShowRows, ShowWholeRow};
 use crate::{Error, Run};
 
 /// About how many rows one comparison covers.
@@ -193,10 +195,27 @@ pub fn answer(
             list(readers, subject, (&after, &until), buckets)?.map(Answer::List)
         }
         Question::Piece { key, offset } => run
-            .on_writer(move |writer| Ok(show_whole(&mut writer.replica, subject, key)))?
+            .ask(ShowWholeRow(subject, key))?
             .and_then(|shown| Answer::showing(shown).piece(offset)),
-        Question::Show { keys, with_rows } => run
-            .on_writer(move |writer| Ok(show(&mut writer.replica, subject, &keys, with_rows)))?
-            .map(Answer::showing),
+        Question::Show { keys, with_rows } => {
+            run.ask(ShowRows(subject, keys, with_rows))?.map(Answer::showing)
+        }
     })
+}
+
+pub fn show_rows(
+    writer: &mut Writer,
+    subject: Subject,
+    keys: Vec<Key>,
+    with_rows: bool,
+) -> Result<Option<Vec<Shown>>, Error> {
+    Ok(show(&mut writer.replica, subject, &keys, with_rows))
+}
+
+pub fn show_whole_row(
+    writer: &mut Writer,
+    subject: Subject,
+    key: Key,
+) -> Result<Option<Vec<Shown>>, Error> {
+    Ok(show_whole(&mut writer.replica, subject, key))
 }

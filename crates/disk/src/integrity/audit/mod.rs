@@ -16,13 +16,13 @@
 //! | `message`, `place` | What peers say to each other, and how far a pass has come |
 
 mod census;
-mod choice;
-mod compare;
+pub(crate) mod choice;
+pub(crate) mod compare;
 mod displaced;
-mod message;
+pub(crate) mod message;
 mod place;
 pub mod refusals;
-mod shown;
+pub(crate) mod shown;
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;

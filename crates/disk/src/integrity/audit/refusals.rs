@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::Audit;
 use super::message::Key;
 use crate::directory::vote::{read_checked, write_checked};
-use crate::{Error, Notice, run};
+use crate::writer::command::ShowFile;
+use crate::{Error, Notice};
 
 const FILE: &str = "refused";
 
@@ -115,7 +116,7 @@ impl Audit<'_> {
         refusals.fit_to(&catalog);
         drop(refusals);
         shared.notify(Notice::Refusing);
-        self.run.on_writer(run::show_file)
+        self.run.ask(ShowFile)
     }
 
     pub(super) fn accept(&self, table: TableId) -> Result<(), Error> {
@@ -126,6 +127,6 @@ impl Audit<'_> {
         }
         refusals.change(|tables| _ = tables.remove(&table));
         drop(refusals);
-        self.run.on_writer(run::show_file)
+        self.run.ask(ShowFile)
     }
 }

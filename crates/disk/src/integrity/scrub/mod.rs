@@ -1,7 +1,7 @@
 //! The *scrub*: reads the whole SQLite file in the background. That finds damage early, even in
 //! pages that only other programs read. `journal/damage.md` has the costs.
 
-mod removals;
+pub(crate) mod removals;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -12,6 +12,8 @@ use meshrow_store::budget::STACK_BYTES;
 
 use self::removals::Removals;
 use crate::snapshot::Moment;
+use crate::writer::Writer;
+use crate::writer::command::NoteChecked;
 use crate::{Error, Run};
 
 type Work<'a> = &'a (dyn Fn() -> Result<(), Error> + Sync);
@@ -120,7 +122,7 @@ impl Run {
         match gently(|| pages.verify(|| self.is_current())) {
             _ if !self.is_current() => {}
             Ok(()) => {
-                self.on_writer(|writer| Ok(writer.replica.db.note_checked()?))?;
+                self.ask(NoteChecked)?;
                 tracing::info!(took = ?began.elapsed(), "checked every page of data.db");
             }
             // After any failure the whole file is read before it is used.
@@ -146,4 +148,8 @@ impl Run {
             Ok(outcome.or_else(|fault| pages.verify(|| self.is_current()).and(Err(fault)))?)
         }))
     }
+}
+
+pub(crate) fn note_checked(writer: &mut Writer) -> Result<(), Error> {
+    Ok(writer.replica.db.note_checked()?)
 }

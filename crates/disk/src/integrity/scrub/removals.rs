@@ -9,6 +9,7 @@ use meshrow_store::{Companions, has_lost_name};
 
 use crate::directory::{LOG, if_there};
 use crate::writer::Writer;
+use crate::writer::command::{FailWithoutLog, Settle, WatchFiles};
 use crate::{Error, Run};
 
 pub struct Removals<'a> {
@@ -24,9 +25,7 @@ pub struct Removals<'a> {
 impl<'a> Removals<'a> {
     pub fn watch(run: &'a Run) -> Result<Self, Error> {
         let inode = inode(run).flatten();
-        let (log, companions) = run.on_writer(|writer| {
-            Ok((writer.replica.log.reader().clone(), writer.replica.db.companions()?))
-        })?;
+        let (log, companions) = run.ask(WatchFiles)?;
         Ok(Self { run, inode, log, companions, settled: 0 })
     }
 
@@ -46,8 +45,7 @@ impl<'a> Removals<'a> {
             self.companions.restart_if_index_is_lost();
             return Ok(());
         };
-        // No write comes between this and the failure.
-        self.run.on_writer(|writer| stand_alone(writer).and(Err(error)))
+        self.run.ask(FailWithoutLog(error))
     }
 
     /// Makes the tables do without whichever is damaged. Fails if the directory must be opened again.
@@ -56,7 +54,7 @@ impl<'a> Removals<'a> {
         if let Some(at) = records.filter_map(damage).last().filter(|at| *at > self.settled) {
             let warning = format!("the log is damaged at {at}; that part is not served");
             tracing::warn!("{warning}");
-            self.run.on_writer(|writer| writer.replica.settle())?;
+            self.run.ask(Settle)?;
             (self.settled, self.run.shared.stats.lock().log_damage) = (at, Some(warning));
         }
         // Closing the file syncs it, and removes its patches.
@@ -69,6 +67,15 @@ impl<'a> Removals<'a> {
 
 fn damage(read: Result<Record, meshrow_log::Error>) -> Option<Position> {
     if let Err(meshrow_log::Error::Damaged(at)) = read { Some(at) } else { None }
+}
+
+pub fn files(Writer { replica, .. }: &mut Writer) -> Result<(Reader, Companions), Error> {
+    Ok((replica.log.reader().clone(), replica.db.companions()?))
+}
+
+/// No write comes between its two steps.
+pub fn fail_without_log(writer: &mut Writer, error: Error) -> Result<(), Error> {
+    stand_alone(writer).and(Err(error))
 }
 
 /// Syncs the tables, which have every write, and gives the log a new file that continues them.

@@ -14,6 +14,8 @@ use crate::Error;
 use crate::client::replies::released;
 use crate::stranded::{Stranded, columns, open, path, plain, stamp_of};
 use crate::threads::shared::Shared;
+use crate::writer::Writer;
+use crate::writer::command::{FindOldReplays, Glance, Look};
 
 /// The stamps of a stranded transaction and of its replay.
 pub type Replayed = (HlcTimestamp, HlcTimestamp);
@@ -49,18 +51,8 @@ impl Stranded<'_> {
         told: &[Replayed],
     ) -> Result<Vec<HlcTimestamp>, ApiError> {
         let mut listed = self.stamps()?;
-        let stamps = listed.clone();
-        let (log, fleet, mut found) = self.shared.on_writer(move |writer| {
-            let replica = &writer.replica;
-            let mut own = HashSet::new();
-            for write in stamps {
-                own.extend(
-                    released::is_replayed(write, false, &replica.db, &replica.fleet_state)?
-                        .then_some(write),
-                );
-            }
-            Ok((replica.log.reader().clone(), replica.fleet_state.clone(), own))
-        })?;
+        let Glance { log, fleet_state: fleet, .. } = self.shared.ask(Look)?;
+        let mut found = self.shared.ask(FindOldReplays(listed.clone()))?;
         let tags =
             HashMap::<_, _>::from_iter(listed.iter().map(|it| (released::tag_of_replay(*it), *it)));
         for txn in transactions(&log).filter(|txn| fleet.contains(txn.id())) {
@@ -74,4 +66,17 @@ impl Stranded<'_> {
         listed.retain(|it| found.contains(it) && !fleet.is_replayed(*it));
         Ok(listed)
     }
+}
+
+/// Those of these writes whose replays have keys here.
+pub fn find_by_keys(
+    Writer { replica, .. }: &mut Writer,
+    writes: Vec<HlcTimestamp>,
+) -> Result<HashSet<HlcTimestamp>, Error> {
+    let mut found = HashSet::new();
+    for write in writes {
+        let is_replayed = released::is_replayed(write, false, &replica.db, &replica.fleet_state)?;
+        found.extend(is_replayed.then_some(write));
+    }
+    Ok(found)
 }

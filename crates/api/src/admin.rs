@@ -262,6 +262,9 @@ pub struct Counters {
     pub rows_applied: u64,
     /// Merged row changes that were not written straight into the file's pages.
     pub rows_through_sql: u64,
+    /// Writes that their clients' threads have worked out for a busy writer, and those of them that it ran again.
+    pub writes_evaluated: u64,
+    pub writes_run_again: u64,
     pub db_bytes: u64,
     /// Of transactions that came in several pieces, counted again each time that one is fetched.
     pub piece_bytes_in: u64,

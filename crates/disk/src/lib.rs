@@ -83,6 +83,8 @@ pub struct Options {
     pub stuck_after: Duration,
     /// A batch that has taken this long is synced on another thread, even if no job waits.
     pub overlap_after: Duration,
+    /// Clients' threads evaluate their statements once the writer uses this part of its time.
+    pub evaluate_from: f32,
 }
 
 impl Default for Options {
@@ -97,6 +99,7 @@ impl Default for Options {
             transfer: Budget::default(),
             stuck_after: Duration::from_secs(60),
             overlap_after: Duration::from_millis(1),
+            evaluate_from: 0.5,
         }
     }
 }
@@ -155,6 +158,9 @@ pub struct Stats {
     pub rows_applied: u64,
     /// Batches whose sync has overlapped the writer's later work.
     pub overlapped: u64,
+    /// Writes that their clients' threads have evaluated, and those of them that the writer ran again.
+    pub evaluated: u64,
+    pub run_again: u64,
     pub db_bytes: u64,
     pub log_bytes: u64,
     /// Transactions waiting for the writer.

@@ -61,6 +61,8 @@ pub struct Batch<'a> {
     /// whole batch.
     is_full: bool,
     rows: u64,
+    /// How many writes came with evaluations, and how many of those did not hold.
+    evaluated: (u64, u64),
     /// The row changes of each transaction that was last applied together.
     together: Vec<u64>,
     /// What clients' writes have found of other origins since the last that came from one. Making
@@ -302,6 +304,7 @@ impl<'a> Batch<'a> {
             is_handed_over: false,
             is_full: false,
             rows: 0,
+            evaluated: (0, 0),
             together: Vec::new(),
             found: None,
             prepared: None,
@@ -418,6 +421,8 @@ impl<'a> Batch<'a> {
                 let run = |db: &mut Database| {
                     if let Some(evaluation) = evaluation {
                         let taken = db.take_evaluation(&request, *evaluation, stamp, may_wait)?;
+                        self.evaluated.0 += 1;
+                        self.evaluated.1 += u64::from(taken.is_none());
                         // To run it now would cut short the rows that are merged together.
                         if taken.is_some() || db.has_waiting() {
                             return Ok(taken);
@@ -568,7 +573,11 @@ impl<'a> Batch<'a> {
 
     /// Call it once the batch has ended.
     fn news(&mut self, batch: Committed<Answer>) -> News {
-        self.shared.stats.lock().note_unbuilt(&self.replica.db);
+        let mut stats = self.shared.stats.lock();
+        stats.note_unbuilt(&self.replica.db);
+        stats.evaluated += self.evaluated.0;
+        stats.run_again += self.evaluated.1;
+        drop(stats);
         self.shared.count_tombstones(&mut self.replica.db);
         let (entries, rows) = (std::mem::take(&mut self.entries), self.rows);
         News { batch, entries, rows, landmark: landmark(&self.replica.fleet_state) }

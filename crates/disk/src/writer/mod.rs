@@ -125,7 +125,7 @@ impl<'a> Writer<'a> {
             lone_client: LoneClient::new(
                 std::thread::available_parallelism().map_or(1, usize::from),
             ),
-            strain: Strain::default(),
+            strain: Strain::new(shared.options.evaluate_from),
             save_at: None,
             held_read_look_at: None,
             prunable: 0,

@@ -2,6 +2,7 @@
 
 mod altered;
 mod audit;
+mod evaluated;
 mod faults;
 mod host;
 mod identity;

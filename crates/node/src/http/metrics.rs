@@ -89,7 +89,7 @@ fn gauges(status: &Status) -> [Metric; 22] {
     ]
 }
 
-fn counters(status: &Status) -> [Metric; 16] {
+fn counters(status: &Status) -> [Metric; 18] {
     let totals = &status.counters;
     [
         ("cpu_seconds", "CPU time", totals.cpu_micros as f64 / 1e6),
@@ -97,6 +97,16 @@ fn counters(status: &Status) -> [Metric; 16] {
             "rows_through_sql",
             "Merged row changes that were written through SQL",
             totals.rows_through_sql as f64,
+        ),
+        (
+            "writes_evaluated",
+            "Writes that were worked out for a busy writer",
+            totals.writes_evaluated as f64,
+        ),
+        (
+            "writes_run_again",
+            "Such writes that the writer ran again",
+            totals.writes_run_again as f64,
         ),
         ("rows_applied", "Row changes applied, local and peers'", totals.rows_applied as f64),
         ("rows_mended", "Rows that `meshrow choose` has replaced", totals.rows_mended as f64),

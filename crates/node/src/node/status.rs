@@ -88,6 +88,8 @@ impl Node {
                 tcp_only_peers: links.tcp_only_peers,
                 rows_applied: disk.rows_applied,
                 rows_through_sql: meshrow_store::rows_through_sql(),
+                writes_evaluated: disk.evaluated,
+                writes_run_again: disk.run_again,
                 db_bytes: disk.db_bytes,
                 piece_bytes_in: disk.piece_bytes_in,
                 snapshots_made: disk.snapshots_made,

@@ -19,7 +19,7 @@ use crate::rows::layout::Layout;
 use crate::rows::replica::Replica;
 use crate::sql::keyed::Terrain;
 use crate::sql::keyed::footprint::{Cells, Use};
-use crate::{Error, Evaluation, Evaluators, Request, Result};
+use crate::{Error, Evaluation, Evaluators, Request, Result, refused};
 
 /// Changes are noted until this many commits have had no evaluation. So a node that only takes peers' rows
 /// pays nothing.
@@ -163,6 +163,10 @@ impl Database {
         let Some(since) = since.filter(|_| lender.terrain.as_ref().is_some_and(is_current)) else {
             return Ok(None);
         };
+        // Its caller's rights were judged with its statements.
+        if request.caller().is_removed() || refused::is_any() {
+            return Ok(None);
+        }
         let has_changed = |hash, cells| lender.changed.has(hash, cells, since);
         if uses.iter().any(|it| matches!(*it, Use::Read(hash, cells) if has_changed(hash, cells))) {
             return Ok(None);

@@ -128,6 +128,8 @@ impl Evaluator {
     fn evaluate(&mut self, request: &Request, limits: &Limits) -> Option<Evaluation> {
         let Terrain { edition, schema, plans, tables, .. } = &*self.terrain;
         let planned = plans.plan(request, schema, MAX_REQUEST_BYTES, &mut Vec::new())?;
+        // A lease must still be held at the writer's turn.
+        planned.iter().all(|it| it.plan.table.leasing.is_none()).then_some(())?;
         for id in planned.iter().map(|it| it.plan.table.id) {
             if !self.bench.rules.contains_key(&id) {
                 let catalog = schema.catalog();

@@ -10,7 +10,8 @@ use meshrow_core::term::{Input, Task};
 use meshrow_store::{Error, Keys, Live, Lives, Sequencer, Workspace};
 
 use crate::large::Link;
-use crate::writer::replica::Replica;
+use crate::writer::Writer;
+use crate::writer::command::{ReadLives, ShowToLeader};
 
 /// After a failure it answers nothing more in that term, so the voters soon begin another.
 pub fn run(link: &Link, tasks: &Receiver<Option<Task>>) {
@@ -43,25 +44,28 @@ pub fn run(link: &Link, tasks: &Receiver<Option<Task>>) {
     }
 }
 
-impl Link {
-    fn on_replica<T: Send + 'static>(
-        &self,
-        task: impl FnOnce(&mut Replica) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, Error> {
-        let outcome = self.on_writer(|writer| Ok(task(&mut writer.replica)));
-        outcome.unwrap_or_else(|error| Err(Error::Storage(error.to_string())))
-    }
+fn stopped(error: crate::Error) -> Error {
+    Error::Storage(error.to_string())
+}
+
+pub fn show(
+    Writer { replica, .. }: &mut Writer,
+    mut workspace: Box<Workspace>,
+) -> Result<Result<Option<Box<Workspace>>, Error>, crate::Error> {
+    Ok(replica.db.show(&mut workspace, &replica.fleet_state).map(|it| it.then_some(workspace)))
+}
+
+pub fn lives(writer: &mut Writer, keys: Keys) -> Result<Result<Lives, Error>, crate::Error> {
+    Ok(writer.replica.db.lives(&keys))
 }
 
 impl Live for Link {
-    fn show(&self, mut workspace: Box<Workspace>) -> Result<Option<Box<Workspace>>, Error> {
-        self.on_replica(move |it| {
-            Ok(it.db.show(&mut workspace, &it.fleet_state)?.then_some(workspace))
-        })
+    fn show(&self, workspace: Box<Workspace>) -> Result<Option<Box<Workspace>>, Error> {
+        self.ask(ShowToLeader(workspace)).map_err(stopped)?
     }
 
     fn lives(&self, keys: Keys) -> Result<Lives, Error> {
-        self.on_replica(move |it| it.db.lives(&keys))
+        self.ask(ReadLives(keys)).map_err(stopped)?
     }
 
     fn place(&self) -> (u64, Micros) {

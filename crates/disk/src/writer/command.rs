@@ -19,8 +19,8 @@ use meshrow_log::{Position, Reader};
 use meshrow_model::ApiError;
 use meshrow_schema::Catalog;
 use meshrow_store::{
-    Arrived, Companions, DirectInstall, Durability, Exposure, Local, Original, Publication,
-    Workspace,
+    Arrived, Companions, DirectInstall, Durability, Exposure, Keys, Lives, Local, Original,
+    Publication, Workspace,
 };
 use rusqlite::Connection;
 
@@ -35,6 +35,7 @@ use crate::large::staged::{self, Patience};
 use crate::large::{Ready, Staged, Unlogged, early, indexes, originals};
 use crate::snapshot::{adopt, compact, head_start, install, moment};
 use crate::stranded::replay::released;
+use crate::term::leader;
 use crate::{Error, run};
 
 /// A command, before it has somewhere to send its answer.
@@ -93,6 +94,8 @@ commands! {
     Freeze -> Connection = install::freeze;
     TakeStill -> (meshrow_store::Result<Exposure>, FleetState, Position) = moment::take_still;
     OpenView(workspace: Workspace) -> meshrow_store::Result<Option<(Workspace, Option<Exposure>)>> = view::show;
+    ShowToLeader(workspace: Box<Workspace>) -> meshrow_store::Result<Option<Box<Workspace>>> = leader::show;
+    ReadLives(keys: Keys) -> meshrow_store::Result<Lives> = leader::lives;
     WatchFiles -> (Reader, Companions) = removals::files;
     WeighChange(change: Vec<u8>) -> bool = early::is_heavy;
     ReadOriginals(keys: Vec<(TableId, Vec<Value>)>) -> meshrow_store::Result<Vec<Original>> = originals::read;

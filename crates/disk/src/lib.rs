@@ -99,7 +99,7 @@ impl Default for Options {
             transfer: Budget::default(),
             stuck_after: Duration::from_secs(60),
             overlap_after: Duration::from_millis(1),
-            evaluate_from: 0.5,
+            evaluate_from: writer::strain::usual_load(),
         }
     }
 }

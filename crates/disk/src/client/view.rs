@@ -10,6 +10,9 @@ use crate::writer::Writer;
 use crate::writer::command::OpenView;
 use crate::writer::replica::Replica;
 
+/// With a still that it may turn to, if there is room for one.
+pub type Opened = (Workspace, Option<Exposure>);
+
 /// A workspace on the latest commit that knows which transactions it holds, so that its inserts
 /// get no credit for deletes that come later. This blocks.
 pub fn open(shared: &Shared) -> Result<Workspace, ApiError> {
@@ -27,7 +30,7 @@ pub fn open(shared: &Shared) -> Result<Workspace, ApiError> {
 pub fn show(
     writer: &mut Writer,
     mut workspace: Workspace,
-) -> Result<meshrow_store::Result<Option<(Workspace, Option<Exposure>)>>, Error> {
+) -> Result<meshrow_store::Result<Option<Opened>>, Error> {
     let has_room = has_room(writer.shared, 0);
     let Replica { db, fleet_state, .. } = &mut writer.replica;
     let exposure = has_room.then(|| db.still(&writer.shared.scratch()));

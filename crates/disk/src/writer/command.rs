@@ -93,7 +93,7 @@ commands! {
     Look -> Glance = look;
     Freeze -> Connection = install::freeze;
     TakeStill -> (meshrow_store::Result<Exposure>, FleetState, Position) = moment::take_still;
-    OpenView(workspace: Workspace) -> meshrow_store::Result<Option<(Workspace, Option<Exposure>)>> = view::show;
+    OpenView(workspace: Workspace) -> meshrow_store::Result<Option<view::Opened>> = view::show;
     ShowToLeader(workspace: Box<Workspace>) -> meshrow_store::Result<Option<Box<Workspace>>> = leader::show;
     ReadLives(keys: Keys) -> meshrow_store::Result<Lives> = leader::lives;
     WatchFiles -> (Reader, Companions) = removals::files;

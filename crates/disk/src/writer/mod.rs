@@ -9,7 +9,7 @@ mod publisher;
 pub(crate) mod queue;
 pub(crate) mod replica;
 pub(crate) mod room;
-mod strain;
+pub(crate) mod strain;
 pub(crate) mod trim;
 
 use std::fs;

@@ -11,6 +11,15 @@ use meshrow_core::threshold::{Path, Threshold};
 const SCALE: Threshold<f32> = Path::Sorting.at(1.0, 0.0);
 const PERIOD: Threshold<Duration> = Path::Sorting.at(Duration::from_millis(20), Duration::ZERO);
 
+/// With fewer cores, the clients' threads would take the writer's.
+const LEAST_CORES: usize = 3;
+
+/// The load from which they begin on this machine.
+pub fn usual_load() -> f32 {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    if cores < LEAST_CORES { f32::MAX } else { 0.5 }
+}
+
 pub struct Strain {
     /// See [`Options::evaluate_from`](crate::Options::evaluate_from).
     from: f32,

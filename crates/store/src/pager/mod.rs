@@ -104,6 +104,11 @@ impl Pager {
         self.base.version()
     }
 
+    /// See [`Base::last_change`].
+    pub fn last_change(&self) -> Option<u32> {
+        self.base.last_change()
+    }
+
     pub fn has_changed_schema(&self) -> bool {
         self.is_in_batch() && self.schema_changes != self.old_schema_changes
     }

@@ -393,6 +393,11 @@ impl Direct {
         self.0.lock().pager.as_ref().map_or(0, |it| it.lock().version())
     }
 
+    /// The same for the last commit that changed any page but the first.
+    pub fn last_change(&self) -> Option<u32> {
+        self.0.lock().pager.as_ref()?.lock().last_change()
+    }
+
     /// The changed pages that are in memory, besides SQLite's.
     pub fn unflushed_bytes(&self) -> u64 {
         self.0.lock().pager.as_ref().map_or(0, |it| it.lock().unflushed_bytes())

@@ -42,8 +42,8 @@ pub(super) struct Lender {
     changed: Changed,
     /// How many of the open batch's steps that has.
     noted: usize,
-    /// The number of the commit after the last batch.
-    expected: Option<u32>,
+    /// The last commit that had changed pages when the last batch ended.
+    last_change: Option<u32>,
     /// For how many more commits it notes changes.
     wanted_for: u32,
     reader: EffectReader<'static>,
@@ -93,8 +93,9 @@ impl Database {
         lender.changed.begin(commit);
         // A commit that was no batch may have brought other pages.
         let is_current = |it: &Arc<Terrain>| Arc::ptr_eq(&it.schema, &self.schema);
-        if lender.expected.replace(commit) != Some(commit) || !lender.terrain.iter().all(is_current)
-        {
+        let before = std::mem::replace(&mut lender.last_change, self.direct.last_change());
+        let is_untouched = before.is_some() && before == lender.last_change;
+        if !is_untouched || !lender.terrain.iter().all(is_current) {
             lender.withdraw();
         }
         if std::mem::take(&mut lender.has_new_plans) && self.direct.edits_pages() {
@@ -137,7 +138,7 @@ impl Database {
         if self.lender.evaluators.is_some() {
             self.lender.note(steps, &self.replica);
             self.lender.noted = 0;
-            self.lender.expected = Some(self.next_commit());
+            self.lender.last_change = self.direct.last_change();
             self.lender.wanted_for = self.lender.wanted_for.saturating_sub(1);
         }
     }

@@ -4,6 +4,7 @@
 //! since. So the results are those of a run at the writer's turn.
 
 use std::cell::RefCell;
+use std::collections::hash_map::Entry;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -131,9 +132,9 @@ impl Evaluator {
         // A lease must still be held at the writer's turn.
         planned.iter().all(|it| it.plan.table.leasing.is_none()).then_some(())?;
         for id in planned.iter().map(|it| it.plan.table.id) {
-            if !self.bench.rules.contains_key(&id) {
+            if let Entry::Vacant(place) = self.bench.rules.entry(id) {
                 let catalog = schema.catalog();
-                self.bench.rules.insert(id, Rules::of(catalog, catalog.table_by_id(id)?)?);
+                place.insert(Rules::of(catalog, catalog.table_by_id(id)?)?);
             }
         }
         let (commit, readings) = (self.pages.renew()?, clock::readings());

@@ -22,8 +22,9 @@ const BLOATED: Duration = Duration::from_millis(200);
 const QUEUE_LIFE: Duration = Duration::from_millis(250);
 /// Loss is averaged with a weight that halves after this many datagrams, or this long.
 const HALF_LIFE: (f32, f32) = (128.0, 4.0);
-/// A path with this much loss of its own is lossy.
-const LOSSY: f32 = 0.025;
+/// A path with this much loss of its own is lossy, and counts so for this long. A thin stream's
+/// measure of it comes and goes.
+const LOSSY: (f32, Duration) = (0.025, Duration::from_secs(10));
 /// A frame is copied until it is no likelier than this to need sending again.
 const RISK: f32 = 0.01;
 const MOST_COPIES: i32 = 5;
@@ -74,6 +75,7 @@ pub(super) struct Gauge {
     queue: Duration,
     reported_at: Instant,
     queued_until: Instant,
+    lossy_until: Instant,
     overwhelmed_until: Instant,
     /// When it began, and its sums, with its shortest queue.
     round: (Instant, Option<Sample>),
@@ -93,6 +95,7 @@ impl Gauge {
             queue: Duration::ZERO,
             reported_at: now,
             queued_until: now,
+            lossy_until: now,
             overwhelmed_until: now,
             round: (now, None),
             strained_rounds: 0,
@@ -110,10 +113,14 @@ impl Gauge {
             self.queued_until = now + QUEUE_LIFE;
         }
         self.all.add(sample, elapsed);
-        if self.all.sent > HALF_LIFE.0 / 2.0 && self.all.rate() > OVERWHELMING.0 {
+        let chance = 0.5 / self.all.sent.sqrt();
+        if self.all.sent > HALF_LIFE.0 / 2.0 && self.all.rate() > OVERWHELMING.0 + chance {
             (self.overwhelmed_until, self.unqueued) = (now + OVERWHELMING.1, Loss::default());
         } else if !has_queued && !self.is_overwhelmed(now) && !self.is_over_ceiling() {
             self.unqueued.add(sample, elapsed);
+        }
+        if self.own_loss() > LOSSY.0 {
+            self.lossy_until = now + LOSSY.1;
         }
         let sums = self.round.1.map_or(sample, |sums| Sample {
             sent: sums.sent + sample.sent,
@@ -169,7 +176,7 @@ impl Gauge {
     }
 
     pub fn is_lossy(&self) -> bool {
-        self.own_loss() > LOSSY
+        self.reported_at < self.lossy_until
     }
 
     pub fn is_overwhelmed(&self, now: Instant) -> bool {
@@ -196,7 +203,7 @@ impl Gauge {
 
     /// How often to send each datagram of a frame that has so many.
     pub fn copies(&self, parts: usize, round_trip: Duration, now: Instant) -> u8 {
-        if !self.is_lossy() || round_trip < WORTH_COPIES || !self.is_shorter_than(NO_COPIES, now) {
+        if self.own_loss() <= LOSSY.0 || round_trip < WORTH_COPIES || !self.is_shorter_than(NO_COPIES, now) {
             return 1;
         }
         // No number of copies that a link can bear would spare a long frame a second try.

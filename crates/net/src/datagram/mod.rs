@@ -11,8 +11,8 @@
 //! A frame takes the live connection instead in these cases:
 //!
 //! - New path: Until a probe is answered.
-//! - Blocked path: After four probes in a row go unanswered, or twelve on a lossy path. Probes go on,
-//!   with gaps that double from 0.2 to 25 s.
+//! - Blocked path: After 16 probes in a row go unanswered. Probes go on, with gaps that double
+//!   from 0.2 to 25 s.
 //! - Long frame: Over 4,800 bytes, or over 75 KiB on a lossy path.
 //! - Full window: At most 128 KiB may be unreported. On a lossy or full path, the frame waits instead.
 //!

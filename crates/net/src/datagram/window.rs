@@ -19,9 +19,12 @@ const THIN_ASK_GAP: Duration = Duration::from_secs(3);
 const THIN: u64 = 32;
 /// Allowed for a report, beyond a round trip and a half.
 const SLACK: Duration = Duration::from_millis(100);
-/// After so many probes in a row go unanswered, the path is in doubt, and then blocked. A lossy path
-/// gets three times as many.
-const TRIES: (u32, u32) = (2, 4);
+/// After so many probes in a row go unanswered, a sound path is in doubt, and so is a lossy one.
+const DOUBT_TRIES: (u32, u32) = (2, 6);
+/// After so many it is blocked. A path that loses 30% each way loses half of the exchanges.
+const TRIES: u32 = 16;
+/// A path that is shut is probed this many times before the gaps begin to grow.
+const QUICK_TRIES: u32 = 6;
 /// The gaps between the probes of a blocked path double from the first to the last. An open path
 /// is probed at the last too: firewalls forget an idle flow after 30 s or more.
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(200);
@@ -101,7 +104,10 @@ impl Window {
     /// Whether a frame should go by TCP as well. The path may be bad for every packet, and then
     /// datagrams do better, or only for UDP.
     pub fn is_in_doubt(&self) -> bool {
-        self.is_overdue && !self.is_lossy || self.unanswered_probes >= self.tries(TRIES.0)
+        match self.is_lossy {
+            false => self.is_overdue || self.unanswered_probes >= DOUBT_TRIES.0,
+            true => self.unanswered_probes >= DOUBT_TRIES.1,
+        }
     }
 
     pub fn has_room(&self, bytes: usize) -> bool {
@@ -171,14 +177,15 @@ impl Window {
     pub fn probe(&mut self, now: Instant) {
         self.has_sent_long = false;
         if !self.is_open {
-            self.probe_gap = (2 * self.probe_gap).clamp(FIRST_PROBE_GAP, LAST_PROBE_GAP);
-        } else if self.unanswered_probes >= self.tries(TRIES.1) {
+            let growth = if self.unanswered_probes < QUICK_TRIES { 1 } else { 2 };
+            self.probe_gap = (growth * self.probe_gap).clamp(FIRST_PROBE_GAP, LAST_PROBE_GAP);
+        } else if self.unanswered_probes >= TRIES {
             (self.is_open, self.probe_gap) = (false, FIRST_PROBE_GAP);
         }
         self.is_overdue = self.silent_since.is_some_and(|since| now >= since + self.patience());
         self.probed_at = now;
         self.unanswered_probes += 1;
-        if self.probes.len() > 3 * TRIES.1 as usize {
+        if self.probes.len() > TRIES as usize {
             self.probes.pop_front();
         }
         self.probes.push_back(self.next);
@@ -208,10 +215,6 @@ impl Window {
         let sent = self.reported.0 - last.0;
         let lost = sent as i64 - i64::from(report.received.wrapping_sub(last.1) as i32);
         was_open.then_some(Sample { sent, lost: lost.max(-(THIN as i64)), bytes, queue })
-    }
-
-    fn tries(&self, usual: u32) -> u32 {
-        if self.is_lossy { 3 * usual } else { usual }
     }
 
     fn patience(&self) -> Duration {

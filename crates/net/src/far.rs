@@ -11,7 +11,10 @@ use std::{
     io,
     net::{TcpStream, UdpSocket},
     os::fd::OwnedFd,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -58,6 +61,8 @@ pub(crate) struct Sockets {
 struct Connection {
     socket: TcpStream,
     decoder: Decoder,
+    /// The frames that it has brought.
+    streamed: Arc<AtomicU64>,
     from: Address,
     shaped: Option<Path>,
     read_at: Instant,
@@ -82,7 +87,7 @@ impl Sockets {
     pub async fn keep(
         &self,
         socket: TcpStream,
-        decoder: Decoder,
+        (decoder, streamed): (Decoder, Arc<AtomicU64>),
         hello: &Hello,
         shaped: Option<Path>,
         patience: Duration,
@@ -97,7 +102,16 @@ impl Sockets {
             let mut connections = lock(&self.connections);
             let last_due = connections.remove(&id).map_or(now, |replaced| replaced.last_due);
             epoll::add(&self.poll, &socket, EventData::new_u64(id), EventFlags::IN)?;
-            let new = Connection { socket, decoder, from, shaped, read_at: now, last_due, ended };
+            let new = Connection {
+                socket,
+                decoder,
+                streamed,
+                from,
+                shaped,
+                read_at: now,
+                last_due,
+                ended,
+            };
             connections.insert(id, new);
         }
         loop {
@@ -278,6 +292,7 @@ impl Connection {
             }
             tally.bytes_in.add(length);
             tally.frames_in.add(frames.len());
+            self.streamed.fetch_add(frames.len() as u64, Relaxed);
             self.read_at = Instant::now();
             let shaped = self.shaped.as_ref().map(|path| path.due(length, self.read_at, age));
             self.last_due = self.last_due.max(shaped.unwrap_or(self.read_at));
@@ -297,9 +312,8 @@ impl Held {
     /// Returns whether more datagrams may wait.
     fn read(&mut self, datagrams: &Datagrams, socket: &UdpSocket, buffers: &mut Buffers) -> bool {
         (0..READS_A_LOOK).all(|_| {
-            datagrams.read(socket, buffers, |due, from, frame| {
-                self.push(due, from, frame, Lane::Datagram)
-            })
+            datagrams
+                .read(socket, buffers, |due, from, frame, lane| self.push(due, from, frame, lane))
         })
     }
 

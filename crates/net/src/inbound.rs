@@ -6,7 +6,7 @@ use std::{
     io,
     net::SocketAddr,
     pin::{Pin, pin},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     task::{Context, Poll},
     time::Duration,
 };
@@ -174,9 +174,13 @@ async fn read_frames(
         // A dialler that has gone may still have left frames to read.
         let _ = stream.write_all(&session.id.to_be_bytes()).await;
     }
-    let path = path();
+    let (path, streamed) =
+        (path(), session.as_ref().map(|it| it.streamed.clone()).unwrap_or_default());
     if shared.identity.is_far(&hello.identity, hello.lane) {
-        return shared.far.keep(stream.into_std()?, decoder, hello, path, patience).await;
+        return shared
+            .far
+            .keep(stream.into_std()?, (decoder, streamed), hello, path, patience)
+            .await;
     }
     let mut silence = pin!(sleep(patience));
     loop {
@@ -196,6 +200,7 @@ async fn read_frames(
         }
         for frame in frames {
             shared.inbox.deliver(hello.advertised, hello.lane, frame).await;
+            streamed.fetch_add(1, Relaxed);
         }
         hello.lane.give_way().await;
         silence.as_mut().reset(Instant::now() + patience);

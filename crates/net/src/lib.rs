@@ -4,8 +4,9 @@
 //! in a kernel buffer. [`Transport::send`] dials on demand and is best-effort: frames of one lane arrive in
 //! order and at most once, and when a connection fails its queue is discarded and the sender gets
 //! [`Event::Unreachable`]. Repairing the loss is the protocol's job. A live connection also sets up a session
-//! for [`Lane::Datagram`].
+//! for [`Lane::Datagram`], and moves into that session while its path is lossy.
 
+mod carrier;
 mod counters;
 mod datagram;
 mod far;

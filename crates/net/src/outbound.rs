@@ -21,6 +21,7 @@ use tokio::{
 
 use crate::{
     Address, Lane, PublicKey, Refusal, Shared,
+    carrier::{Carrier, Way},
     datagram::Offer,
     governor::{Overseer, Valve},
     handshake::{self, Challenge, HandshakeError, Hello, Identity},
@@ -42,6 +43,8 @@ const KERNEL_BACKLOG: u32 = 128 << 10;
 /// How long a connection is used if its address is not the one under which its listener answers.
 /// A balancer may be there, which has better nodes to offer than this one.
 const ALIAS_LIFE: Duration = Duration::from_secs(1);
+/// How often a connection whose carrier is busy looks again.
+const CARRIER_PAUSE: Duration = Duration::from_millis(5);
 /// The most bytes of a listener's refusal.
 const MAX_REFUSAL: u64 = 64;
 
@@ -265,26 +268,46 @@ impl Sender<'_> {
         mut cipher: TransportState,
         valve: &Valve,
     ) -> io::Result<()> {
-        let Shared { outbox, tally, timeouts, .. } = &**self.shared;
+        let Shared { datagrams, outbox, tally, timeouts, .. } = &**self.shared;
         let mut idle = pin!(sleep(timeouts.idle));
         let (mut keepalive, mut unconfirmed) = (None, self.unconfirmed);
+        let mut carrier = Carrier::default();
         loop {
-            while let Some(batch) = keepalive.take().or_else(|| outbox.take(self.route)) {
+            let is_held = loop {
+                let (way, batch) = match keepalive.take() {
+                    Some(batch) => (Way::Stream, batch),
+                    None => {
+                        let Some(way) = self.choose(&mut carrier, &sink)? else { break true };
+                        let Some(batch) = outbox.take(self.route) else { break false };
+                        carrier.is_in_frame = batch.is_unfinished;
+                        (way, batch)
+                    }
+                };
+                tally.frames_dropped.add(batch.dropped);
+                tally.frames_out.add(batch.frames);
+                if way == Way::Tunnel {
+                    datagrams.send_record(self.route.to, &batch.plain, carrier.streamed);
+                    continue;
+                }
+                carrier.streamed += batch.frames as u64;
                 let record =
                     record::seal(&mut cipher, &{ batch.plain }).map_err(io::Error::other)?;
                 tally.writes.add(1);
-                tally.frames_dropped.add(batch.dropped);
+                tally.bytes_out.add(record.len());
                 valve.written.fetch_add(record.len() as u64, Relaxed);
                 valve.wake.notify_one();
-                tally.frames_out.add(batch.frames);
-                tally.bytes_out.add(record.len());
                 match &mut sink {
                     Sink::Socket(writer) => writer.write_all(&record).await?,
                     Sink::Shaped(line) => line.push(record).await,
                 }
                 idle.as_mut().reset(Instant::now() + timeouts.idle);
                 self.route.lane.give_way().await;
-            }
+            };
+            // Nothing rings when a carrier has room again, or when the tunnel stalls.
+            let pause = if is_held { CARRIER_PAUSE } else { timeouts.stall / 4 };
+            let is_watching = is_held
+                || carrier.way == Way::Tunnel
+                    && datagrams.tunnel(self.route.to).busy_since.is_some();
             if self.route.lane == Lane::Live && self.shared.datagrams.needs_new_key(self.route.to) {
                 return Ok(());
             }
@@ -298,12 +321,25 @@ impl Sender<'_> {
             tokio::select! {
                 biased;
                 () = self.wake.notified() => {}
-                () = &mut idle => match self.is_still_needed() {
+                () = sleep(pause), if is_watching => {}
+                () = &mut idle => match is_watching || self.is_still_needed() {
                     true => keepalive = Some(Batch::default()),
                     false => return Ok(()),
                 },
             }
         }
+    }
+
+    fn choose(&self, carrier: &mut Carrier, sink: &Sink<'_>) -> io::Result<Option<Way>> {
+        if self.route.lane != Lane::Live {
+            return Ok(Some(Way::Stream));
+        }
+        let is_stream_empty = || match sink {
+            Sink::Socket(writer) => !Connection(writer.as_ref().as_raw_fd()).progress().1,
+            Sink::Shaped(line) => line.is_empty(),
+        };
+        let tunnel = self.shared.datagrams.tunnel(self.route.to);
+        carrier.choose(tunnel, is_stream_empty, self.shared.timeouts.stall)
     }
 
     /// Whether the node with this key calls from the address that was dialled, if it has called.

@@ -45,6 +45,8 @@ pub(crate) enum Dropped {
 pub(crate) struct Batch {
     pub plain: Vec<u8>,
     pub frames: usize,
+    /// The last frame goes on in the next record.
+    pub is_unfinished: bool,
     /// Frames that had waited too long, and were left out.
     pub dropped: usize,
 }
@@ -210,6 +212,7 @@ impl Queue {
             self.bytes -= FRAME_OVERHEAD;
             batch.frames += 1;
         }
+        batch.is_unfinished = self.head_started;
         if self.frames.is_empty() {
             self.frames.shrink_to(IDLE_CAPACITY);
         }

@@ -117,14 +117,14 @@ impl Decoder {
 }
 
 #[derive(Default)]
-struct FrameReader {
+pub(crate) struct FrameReader {
     partial: Vec<u8>,
     missing: usize,
 }
 
 impl FrameReader {
     /// Copies frames out rather than sharing the record, so that keeping a small one keeps nothing more.
-    fn feed(&mut self, mut plain: &[u8], out: &mut Vec<Bytes>) -> Result<(), Malformed> {
+    pub fn feed(&mut self, mut plain: &[u8], out: &mut Vec<Bytes>) -> Result<(), Malformed> {
         while !plain.is_empty() {
             if self.missing == 0 {
                 self.missing = take_length(&mut plain)?;

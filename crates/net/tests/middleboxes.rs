@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use meshrow_net::{Event, Lane};
+use meshrow_net::{Event, Lane, Timeouts};
 use peer::{PATIENCE, Peer, config, numbered};
 use tokio::{
     io::copy_bidirectional,
@@ -34,7 +34,8 @@ struct Path {
 impl Path {
     /// A path on which datagrams pass, until [`Self::rule`] changes.
     async fn open(ip: &str) -> Path {
-        let sender = Peer::bind(config("a", "iad")).await;
+        let timeouts = Timeouts { stall: PATIENCE, ..Timeouts::default() };
+        let sender = Peer::bind_with(config("a", "iad"), timeouts).await;
         let receiver = Peer::bind(config("b", "iad")).await;
         let tcp = TcpListener::bind((ip, 0)).await.unwrap();
         let (middlebox, to) = (tcp.local_addr().unwrap(), receiver.transport.local_addr());
@@ -115,6 +116,40 @@ async fn frames_get_through_a_path_that_begins_to_drop_large_datagrams() {
 async fn frames_get_through_a_path_that_begins_to_drop_many_datagrams() {
     fastrand::seed(0);
     Path::open("127.0.0.82").await.outlast(|_| usize::from(fastrand::u8(..10) >= 3)).await;
+}
+
+#[tokio::test]
+async fn live_frames_of_any_size_stay_in_order_as_they_leave_tcp_for_a_lossy_path_and_return() {
+    let mut path = Path::open("127.0.0.84").await;
+    let (mut sent, mut next, give_up) = (path.sent, path.sent, Instant::now() + PATIENCE);
+    let rules: [Rule; 2] = [|_| usize::from(fastrand::u8(..10) >= 3), |_| 1];
+    for (rule, takes_tcp) in rules.into_iter().zip([false, true]) {
+        *path.rule.lock().unwrap() = rule;
+        loop {
+            let (to, transport) = (path.middlebox.into(), path.sender.transport.clone());
+            let writes = transport.counters().writes;
+            for size in [8, 1197, 1198, 1199, 300, 70_000, 8, 200_000, 8] {
+                assert!(transport.send(to, Lane::Live, numbered(sent, size)));
+                (0..8).for_each(|_| _ = transport.send(to, Lane::Datagram, numbered(u64::MAX, 8)));
+                transport.flush();
+                sent += 1;
+            }
+            while next < sent {
+                assert!(Instant::now() < give_up, "frame {next} does not come");
+                let frames = path.receive(Duration::from_millis(5)).await;
+                for (_, number) in
+                    frames.into_iter().filter(|(_, number)| (path.sent..u64::MAX).contains(number))
+                {
+                    assert_eq!(number, next);
+                    next += 1;
+                }
+            }
+            if takes_tcp == (transport.counters().writes > writes + 1) {
+                break;
+            }
+        }
+    }
+    assert_eq!(path.sender.transport.counters().dials, 1);
 }
 
 #[tokio::test]

@@ -203,7 +203,10 @@ impl Gauge {
 
     /// How often to send each datagram of a frame that has so many.
     pub fn copies(&self, parts: usize, round_trip: Duration, now: Instant) -> u8 {
-        if self.own_loss() <= LOSSY.0 || round_trip < WORTH_COPIES || !self.is_shorter_than(NO_COPIES, now) {
+        if self.own_loss() <= LOSSY.0
+            || round_trip < WORTH_COPIES
+            || !self.is_shorter_than(NO_COPIES, now)
+        {
             return 1;
         }
         // No number of copies that a link can bear would spare a long frame a second try.

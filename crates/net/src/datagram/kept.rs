@@ -18,13 +18,18 @@ pub(super) struct Piece {
     /// The session's prefix was left off the frame.
     pub shortened: bool,
     pub label: Option<Label>,
-    /// When its frame was handed over.
+    /// When its frame was handed over, or when a chunk first went.
     pub since: Instant,
 }
 
 impl Piece {
     pub fn is_stale(&self, now: Instant) -> bool {
-        now >= self.since + FRAME_LIFE
+        self.chunk().is_none() && now >= self.since + FRAME_LIFE
+    }
+
+    /// Its place in the tunnel, if it is a chunk.
+    pub fn chunk(&self) -> Option<u16> {
+        self.label.filter(|label| label.is_chunk()).map(|label| label.frame)
     }
 }
 
@@ -49,6 +54,10 @@ pub(super) struct Kept {
 impl Kept {
     pub fn is_empty(&self) -> bool {
         self.sent.is_empty()
+    }
+
+    pub fn oldest_chunk(&self) -> Option<&Piece> {
+        self.sent.iter().map(|sent| &sent.piece).find(|piece| piece.chunk().is_some())
     }
 
     /// Keeps a piece that has just gone for the first of so many times.
@@ -80,7 +89,7 @@ impl Kept {
             if sent.owed > 0 || sent.last > report.number {
                 return true;
             }
-            let is_lost = report.has(sent.last) == Some(false);
+            let is_lost = !report.has(sent.last).unwrap_or(sent.piece.chunk().is_none());
             if is_lost && most > 0 {
                 most -= 1;
                 (sent.owed, sent.tries) = (copies, sent.tries.saturating_add(1));

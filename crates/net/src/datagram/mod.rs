@@ -8,6 +8,8 @@
 //! sent again, for a second at most. From the same reports the sender [tells](gauge) a lossy path,
 //! where it adds copies, from a full one, where it sends less.
 //!
+//! On a lossy path the live lane takes the session too, in a [tunnel].
+//!
 //! A frame takes the live connection instead in these cases:
 //!
 //! - New path: Until a probe is answered.
@@ -35,6 +37,7 @@ mod sending;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod tunnel;
 mod window;
 
 use std::{
@@ -42,7 +45,7 @@ use std::{
     future::pending,
     io,
     net::{SocketAddr, UdpSocket},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -55,7 +58,7 @@ use self::{
     sending::Sending,
 };
 pub(crate) use self::{
-    sending::{Fate, Offer, Sounding},
+    sending::{Fate, Offer, Sounding, Tunnel},
     socket::Buffers,
 };
 use crate::{
@@ -116,6 +119,8 @@ struct Incoming {
     /// Where reports go until this node has dialled that peer itself.
     socket: SocketAddr,
     end: Receiving,
+    /// When the tunnel's last frame is due. Only link shaping could make the next one due sooner.
+    live_due: Instant,
     path: Option<Path>,
 }
 
@@ -131,6 +136,8 @@ struct Queue {
 pub(crate) struct Session<'a> {
     datagrams: &'a Datagrams,
     pub id: u16,
+    /// At the listener's end, its reader must count here the frames that it has passed on from TCP.
+    pub streamed: Arc<AtomicU64>,
     is_outgoing: bool,
 }
 
@@ -161,11 +168,11 @@ impl Datagrams {
     ) -> Option<Session<'_>> {
         let incoming = &mut lock(&self.state).incoming;
         let id = free_id(incoming)?;
-        incoming.insert(
-            id,
-            Incoming { from, socket, end: Receiving::new(offer, Instant::now()), path },
-        );
-        Some(Session { datagrams: self, id, is_outgoing: false })
+        let now = Instant::now();
+        let end = Receiving::new(offer, now);
+        let streamed = end.tunnel.streamed.clone();
+        incoming.insert(id, Incoming { from, socket, end, path, live_due: now });
+        Some(Session { datagrams: self, id, streamed, is_outgoing: false })
     }
 
     /// Starts probing a listener that took up the offer under the name `peer_id`.
@@ -184,7 +191,7 @@ impl Datagrams {
         state.drive(id, now, &self.tally, |session| session.end.probe(now));
         state.by_address.insert(to, id);
         self.flush_in(state);
-        Some(Session { datagrams: self, id, is_outgoing: true })
+        Some(Session { datagrams: self, id, streamed: Arc::default(), is_outgoing: true })
     }
 
     /// Offers a frame to its peer's session. What is sealed leaves at the next [`Self::flush`].
@@ -209,6 +216,21 @@ impl Datagrams {
         });
         self.flush_in(state);
         sounding.flatten()
+    }
+
+    pub fn tunnel(&self, to: Address) -> Tunnel {
+        lock(&self.state).session_with(to).map(|it| it.end.tunnel()).unwrap_or_default()
+    }
+
+    /// Sends the text of a live record, which follows so many frames on TCP, through the tunnel.
+    pub fn send_record(&self, to: Address, text: &[u8], streamed: u64) {
+        let (state, now) = (&mut *lock(&self.state), Instant::now());
+        let id = *state.by_address.get(&to).expect("a session lasts as long as its connection");
+        state.drive(id, now, &self.tally, |session| {
+            session.was_used = true;
+            session.end.send_record(text, streamed, now);
+        });
+        self.flush_in(state);
     }
 
     pub fn has_session(&self, to: Address) -> bool {
@@ -247,7 +269,7 @@ impl Datagrams {
         &self,
         socket: &UdpSocket,
         buffers: &mut Buffers,
-        mut deliver: impl FnMut(Instant, Address, Bytes),
+        mut deliver: impl FnMut(Instant, Address, Bytes, Lane),
     ) -> bool {
         let state = &mut *lock(&self.state);
         let more = buffers.read(socket, |packet, age| {
@@ -372,14 +394,15 @@ impl State {
         now: Instant,
         age: Duration,
         tally: &Tally,
-        deliver: &mut impl FnMut(Instant, Address, Bytes),
+        deliver: &mut impl FnMut(Instant, Address, Bytes, Lane),
     ) -> Option<()> {
         let header = Header::read(packet)?;
         if header.kind == Kind::Report {
             let take = |session: &mut Outgoing| session.end.on_report(header, packet, now);
             return self.drive(header.session, now, tally, take)?;
         }
-        let Incoming { from, socket, end, path } = self.incoming.get_mut(&header.session)?;
+        let Incoming { from, socket, end, path, live_due } =
+            self.incoming.get_mut(&header.session)?;
         let really_came = now.checked_sub(age).unwrap_or(now);
         let came = path.as_ref().map_or(Some(really_came), |it| it.arrival(packet.len(), now, age));
         let Some(came) = came else { return Some(()) };
@@ -392,7 +415,12 @@ impl State {
         }
         if let Some(frame) = opened.frame {
             tally.frames_in.add(1);
-            deliver(due, *from, frame);
+            deliver(due, *from, frame, Lane::Datagram);
+        }
+        for frame in opened.live {
+            tally.frames_in.add(1);
+            *live_due = due.max(*live_due);
+            deliver(*live_due, *from, frame, Lane::Live);
         }
         Some(())
     }

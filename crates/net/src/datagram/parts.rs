@@ -22,6 +22,11 @@ pub(super) struct Label {
 }
 
 impl Label {
+    /// Whether it is that of a [chunk](super::tunnel).
+    pub fn is_chunk(self) -> bool {
+        self.count == 0
+    }
+
     pub fn write(self, is_stamped: bool, text: &mut Vec<u8>) {
         let [high, low] = self.frame.to_be_bytes();
         match is_stamped {
@@ -59,9 +64,7 @@ impl Parts {
         self.0.retain(|it| number < it.number + 2 * REPLAY_RANGE);
         let count = Some(label.count.into()).filter(|count| *count <= MOST_PARTS)?;
         let at = self.0.iter().rposition(|it| it.frame == label.frame).unwrap_or_else(|| {
-            while self.0.iter().map(|it| it.parts.len().max(1)).sum::<usize>() + count
-                > MOST_WAITING
-            {
+            while self.0.iter().map(|it| it.parts.len()).sum::<usize>() + count > MOST_WAITING {
                 self.0.pop_front();
             }
             let parts = vec![Vec::new(); count];

@@ -8,6 +8,7 @@ use super::{
     parts::{Label, Parts},
     report::Watch,
     sending::Offer,
+    tunnel::Exit,
 };
 
 pub(super) struct Receiving {
@@ -15,6 +16,7 @@ pub(super) struct Receiving {
     prefix: Vec<u8>,
     seen: Seen,
     parts: Parts,
+    pub tunnel: Exit,
     watch: Watch,
     /// The dialler's name for the session, from its last request.
     peer_id: u16,
@@ -23,8 +25,11 @@ pub(super) struct Receiving {
 }
 
 /// What a datagram held.
+#[derive(Default)]
 pub(super) struct Opened {
     pub frame: Option<Bytes>,
+    /// Frames of the live lane, in order.
+    pub live: Vec<Bytes>,
     /// The datagram to send back.
     pub report: Option<Vec<u8>>,
 }
@@ -36,6 +41,7 @@ impl Receiving {
             prefix: offer.prefix.clone(),
             seen: Seen::default(),
             parts: Parts::default(),
+            tunnel: Exit::default(),
             watch: Watch::new(now),
             peer_id: 0,
             is_stamped: false,
@@ -46,29 +52,37 @@ impl Receiving {
     pub fn open(&mut self, header: Header, packet: &mut [u8], came: Instant) -> Option<Opened> {
         let header = header.near(self.seen.highest);
         let mut text = self.cipher.open(header, packet)?;
-        // 0.5.0 sends its copies under one number, and expects each to be counted.
+        let mut asker = None;
+        if header.kind != Kind::Frame {
+            let (id, rest) = text.split_first_chunk()?;
+            (asker, text) = (Some(u16::from_be_bytes(*id)), rest);
+        }
+        self.is_stamped |= header.kind == Kind::Probe && Stamp::read(text).is_some();
+        let (mut stamp, mut label) = (None, None);
+        if self.is_stamped {
+            (stamp, text) = Stamp::read(text).map(|(stamp, rest)| (Some(stamp), rest))?;
+        }
+        if header.is_part {
+            let read = Label::read(text, self.is_stamped, header.number)?;
+            (label, text) = (Some(read.0), read.1);
+        }
+        if label.is_some_and(|label| label.is_chunk() && !self.tunnel.is_ready_for(label)) {
+            return Some(Opened::default());
+        }
         let skipped = header.number.saturating_sub(self.seen.highest + 1);
         let is_fresh = self.seen.insert(header.number);
+        // 0.5.0 sends its copies under one number, and expects each to be counted.
         if is_fresh || !self.is_stamped {
             self.watch.count();
         }
         if !is_fresh {
             return None;
         }
-        let (mut reports, mut is_new) = (header.kind != Kind::Frame, header.kind != Kind::Probe);
-        if reports {
-            let (id, rest) = text.split_first_chunk()?;
-            (self.peer_id, text) = (u16::from_be_bytes(*id), rest);
-        }
-        self.is_stamped |= header.kind == Kind::Probe && Stamp::read(text).is_some();
-        if self.is_stamped {
-            let stamp;
-            (stamp, text) = Stamp::read(text)?;
-            reports |= self.watch.on_stamp(stamp.millis, skipped, came);
-            if let Some(back) = stamp.back {
-                is_new &= self.seen.insert(header.number.checked_sub(back.into())?);
-            }
-        }
+        self.peer_id = asker.unwrap_or(self.peer_id);
+        let is_troubled = stamp.is_some_and(|it| self.watch.on_stamp(it.millis, skipped, came));
+        let first = stamp.and_then(|it| header.number.checked_sub(it.back?.into()));
+        let is_new = header.kind != Kind::Probe && first.is_none_or(|it| self.seen.insert(it));
+        let reports = asker.is_some() || is_troubled;
         let report = reports.then(|| {
             let answer =
                 Header { patient: true, kind: Kind::Report, session: self.peer_id, ..header };
@@ -76,13 +90,15 @@ impl Receiving {
         });
         let prefix = if header.shortened { &self.prefix[..] } else { &[] };
         let whole = |body: &[u8]| [prefix, body].concat().into();
-        let frame = match header.is_part {
-            _ if !is_new => None,
-            true => Label::read(text, self.is_stamped, header.number)
-                .and_then(|(label, part)| self.parts.add(header.number, label, part))
-                .map(|body| whole(&body)),
-            false => Some(whole(text)),
-        };
-        Some(Opened { frame, report })
+        let mut opened = Opened { report, ..Opened::default() };
+        match label {
+            Some(label) if label.is_chunk() => opened.live = self.tunnel.add(label, text),
+            _ if !is_new => {}
+            Some(label) => {
+                opened.frame = self.parts.add(header.number, label, text).map(|body| whole(&body));
+            }
+            None => opened.frame = Some(whole(text)),
+        }
+        Some(opened)
     }
 }

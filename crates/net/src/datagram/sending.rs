@@ -12,6 +12,7 @@ use super::{
     packet::{Cipher, HEADER, Header, Kind, MAX_PACKET, REPLAY_RANGE, Stamp, TAG},
     parts::{FEW_PARTS, Label, MOST_PARTS, PART},
     report::{REPORT_GAP, Report},
+    tunnel::{Entrance, SPAN},
     window::Window,
 };
 use crate::Lane;
@@ -57,6 +58,17 @@ pub(crate) struct Sounding {
     pub round_trip: Duration,
 }
 
+/// How a session's tunnel stands.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Tunnel {
+    /// The path is open and lossy, so the live lane should take it.
+    pub is_better: bool,
+    /// Chunks have yet to go.
+    pub is_full: bool,
+    /// Since when the oldest chunk that has not arrived has been tried.
+    pub busy_since: Option<Instant>,
+}
+
 pub(super) struct Sending {
     pub window: Window,
     pub gauge: Gauge,
@@ -75,6 +87,7 @@ pub(super) struct Sending {
     labelled: u16,
     kept: Kept,
     waiting: VecDeque<Piece>,
+    tunnel: Entrance,
     /// When what has gone will have passed at the gauge's rate.
     busy_until: Instant,
     /// When to repeat the newest piece if no report has come on it.
@@ -97,6 +110,7 @@ impl Sending {
             labelled: 0,
             kept: Kept::default(),
             waiting: VecDeque::new(),
+            tunnel: Entrance::default(),
             busy_until: now,
             chase_at: None,
         }
@@ -147,6 +161,29 @@ impl Sending {
         }
     }
 
+    pub fn tunnel(&self) -> Tunnel {
+        let oldest = self.kept.oldest_chunk().map(|piece| piece.since);
+        let unsent = self.tunnel.waiting.front().map(|piece| piece.since);
+        Tunnel {
+            is_better: self.window.is_open() && self.window.is_lossy && self.window.is_proven,
+            is_full: unsent.is_some(),
+            busy_since: oldest.or(unsent),
+        }
+    }
+
+    /// Takes the text of a record of the live lane, which follows so many frames on TCP.
+    pub fn send_record(&mut self, text: &[u8], streamed: u64, now: Instant) {
+        self.tunnel.push(text, streamed, now);
+        self.send_due(now);
+    }
+
+    fn has_room_for_chunk(&self) -> bool {
+        self.tunnel.waiting.front().and_then(Piece::chunk).is_some_and(|next| {
+            let oldest = self.kept.oldest_chunk().and_then(Piece::chunk).unwrap_or(next);
+            next.wrapping_sub(oldest) < SPAN
+        })
+    }
+
     /// A probe shows that the path is open, and a full one that it takes the largest datagram.
     pub fn probe(&mut self, now: Instant) {
         self.send_probe(self.window.needs_full_probe(), now);
@@ -174,7 +211,11 @@ impl Sending {
         self.is_stamped = report.queue.is_some();
         let Some(sample) = self.window.on_report(&report, now) else { return Some(()) };
         self.gauge.add(sample, now);
-        self.window.is_lossy = self.is_stamped && self.gauge.is_lossy();
+        let is_lossy = self.is_stamped && self.gauge.is_lossy();
+        if !std::mem::replace(&mut self.window.is_lossy, is_lossy) && is_lossy {
+            self.window.is_proven = false;
+            self.send_probe(true, now);
+        }
         let copies = self.gauge.copies(1, self.window.round_trip(), now);
         // On a full path, a repeat only takes the place of a datagram that has left it.
         let is_full = self.gauge.is_queued(now) || self.gauge.is_overwhelmed(now);
@@ -193,7 +234,8 @@ impl Sending {
     pub fn due(&self) -> Option<Instant> {
         let has_room = |piece: &&Piece| self.window.has_room(piece.body.len() + OVERHEAD);
         let waiting = self.waiting.front().filter(has_room).map(|piece| piece.since);
-        let first = [self.kept.due(), waiting, self.chase_at].into_iter().flatten().min()?;
+        let chunk = self.has_room_for_chunk().then_some(self.began);
+        let first = [self.kept.due(), waiting, chunk, self.chase_at].into_iter().flatten().min()?;
         Some(first.max(self.free_at()))
     }
 
@@ -206,10 +248,15 @@ impl Sending {
             let number = self.window.next_number();
             let has_room = |piece: &mut Piece| self.window.has_room(piece.body.len() + OVERHEAD);
             if let Some((piece, first)) = self.kept.take_due(number, now) {
-                if number - first < REPLAY_RANGE {
-                    self.send_piece(&piece, Some((number - first) as u16), now);
-                    self.plan_chase(now);
-                }
+                // One from too far back repeats itself. Only a chunk is still taken then.
+                let back = Some(number - first).filter(|back| *back < REPLAY_RANGE).unwrap_or(0);
+                self.send_piece(&piece, Some(back as u16), now);
+                self.plan_chase(now);
+            } else if self.has_room_for_chunk()
+                && let Some(chunk) = self.tunnel.waiting.pop_front()
+            {
+                self.send_first(Piece { since: now, ..chunk }, false, now);
+                self.plan_chase(now);
             } else if let Some(piece) = self.waiting.pop_front_if(has_room) {
                 self.send_first(piece, false, now);
             } else {
@@ -230,7 +277,7 @@ impl Sending {
     fn send_first(&mut self, piece: Piece, is_spare: bool, now: Instant) {
         let number = self.send_piece(&piece, None, now);
         if self.is_stamped && !is_spare {
-            let parts = piece.label.map_or(1, |label| label.count.into());
+            let parts = piece.label.map_or(1, |label| label.count.max(1).into());
             self.kept.keep(
                 piece,
                 number,
@@ -250,7 +297,7 @@ impl Sending {
 
     /// Returns its number. A repeat says how many numbers `back` it first went.
     fn send_piece(&mut self, piece: &Piece, back: Option<u16>, now: Instant) -> u64 {
-        let is_last = piece.label.is_none_or(|label| label.index + 1 == label.count);
+        let is_last = piece.label.is_none_or(|it| it.is_chunk() || it.index + 1 == it.count);
         let is_wary = back.is_some() || self.is_wary(now);
         let asks = (is_last || back.is_some()) && self.window.is_ask_due(is_wary, now);
         let mut head = Vec::new();

@@ -85,7 +85,9 @@ fn run(flows: &[Flow], delay: Duration, mut link: Link, mut back: Link) -> Vec<O
             for (at, is_report, packet) in first.remove() {
                 if is_report {
                     take_report(&mut ends[at].0, packet, now);
-                } else if let Some(Opened { frame, report }) = open(&mut ends[at].1, packet, now) {
+                } else if let Some(Opened { frame, report, .. }) =
+                    open(&mut ends[at].1, packet, now)
+                {
                     launched.extend(report.map(|report| (at, true, report)));
                     let sent = frame.map(|it| u32::from_le_bytes(*it.first_chunk().unwrap()));
                     let sent = sent.filter(|sent| counts.contains(sent));

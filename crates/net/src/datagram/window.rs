@@ -65,6 +65,8 @@ pub(super) struct Window {
     /// The datagrams that had been sent and received at the last report.
     reported: (u64, u32),
     pub is_lossy: bool,
+    /// A probe has been answered since it became lossy. So it does not just lose the long datagrams.
+    pub is_proven: bool,
 }
 
 impl Window {
@@ -85,6 +87,7 @@ impl Window {
             round_trip: Least::over(BASE_LIFE),
             reported: (0, 0),
             is_lossy: false,
+            is_proven: false,
         }
     }
 
@@ -201,6 +204,7 @@ impl Window {
         }
         let was_open = self.is_open;
         self.is_open |= is_answered;
+        self.is_proven |= is_answered;
         let later = self.next.checked_sub(report.number + 1)? as usize;
         let sent_at = self.flights.iter().nth_back(later)?.at;
         let landed = self.flights.len() - later;

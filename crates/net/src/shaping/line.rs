@@ -86,6 +86,10 @@ impl<'a> DelayLine<'a> {
         Ok((line, carrier))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.window.available_permits() == WINDOW
+    }
+
     pub async fn push(&mut self, record: Vec<u8>) {
         if let Ok(permit) = self.window.acquire_many(record.len() as u32).await {
             permit.forget();

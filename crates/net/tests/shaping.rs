@@ -123,6 +123,38 @@ async fn a_receivers_link_is_shared_by_all_senders() {
 }
 
 #[tokio::test]
+async fn a_regions_bottleneck_is_shared_by_all_who_send_into_it() {
+    let network = Network::new("bottlenecks = [{at = 'fra', mbit = 16}]").await;
+    let (a, b) = (network.peer("a", "iad").await, network.peer("b", "sin").await);
+    let (mut c, mut d) = (network.peer("c", "fra").await, network.peer("d", "fra").await);
+    let started = Instant::now();
+    a.send(&c, Lane::Bulk, numbered(1, 2_000_000));
+    b.send(&d, Lane::Live, numbered(2, 2_000_000));
+    assert_eq!([c.next_number().await, d.next_number().await], [1, 2]);
+    assert!(started.elapsed() >= Duration::from_secs(2));
+}
+
+#[tokio::test]
+async fn little_of_a_burst_waits_for_a_link_that_was_cut_just_before() {
+    let mut network = Network::new("").await;
+    network.timeouts.stall = PATIENCE;
+    let (a, mut b) = network.pair().await;
+    network.set(CUT_A).await;
+    for number in 0..1500 {
+        a.send(&b, Lane::Datagram, numbered(number, 1200));
+        tokio::task::yield_now().await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    network.set("").await;
+    a.send(&b, Lane::Live, numbered(u64::MAX, 8));
+    let mut late = 0;
+    while b.next_number().await != u64::MAX {
+        late += 1200;
+    }
+    assert!(late < 512 << 10, "{late} bytes came");
+}
+
+#[tokio::test]
 async fn a_short_cut_only_delays_frames() {
     let mut network = Network::new("").await;
     network.timeouts.stall = PATIENCE;

@@ -57,3 +57,23 @@ impl Queues {
         Some(passed - comes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_who_map_the_file_fill_one_queue_which_then_drops() {
+        let dir = tempfile::tempdir().unwrap();
+        let [one, other] = [(); 2].map(|()| Queues::beside(&dir.path().join("links")).unwrap());
+        let neck = Neck { slot: 3, bytes_a_second: 10.0, longest_queue: Duration::from_secs(50) };
+        let seconds =
+            |queues: &Queues, neck| Some(queues.pass(neck, 500, Duration::ZERO)?.as_secs());
+        assert_eq!(seconds(&one, neck), Some(50));
+        assert!(seconds(&other, neck) > Some(50));
+        assert_eq!(
+            [seconds(&one, neck), seconds(&one, Neck { slot: 2, ..neck })],
+            [None, Some(50)]
+        );
+    }
+}

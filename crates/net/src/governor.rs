@@ -114,6 +114,7 @@ impl Overseer<'_> {
     fn set_limit(&self, governor: &Governor) {
         let limit = governor.pace.rate().map_or(0, |rate| rate as u64);
         if self.valve.limit.swap(limit, Relaxed) != limit {
+            tracing::trace!(peer = %self.to, limit, "paced bulk");
             self.socket.into_iter().for_each(|socket| socket.pace(self.valve.limit()));
         }
     }

@@ -141,6 +141,8 @@ impl Gauge {
         let carried = sent * f64::from(1.0 - loss);
         let is_dropping = loss > 1.5 * self.own_loss() + 0.08;
         let is_full = round.queue >= QUEUED || self.is_overwhelmed(now);
+        let (queue, limit, own_loss) = (round.queue, self.pace.rate(), self.own_loss());
+        tracing::trace!(sent, loss, ?queue, limit, own_loss, "a round of datagrams ended");
         self.ceiling = self.ceiling.max(carried);
         if round.queue < BLOATED && !(is_dropping && (is_full || self.is_over_ceiling())) {
             (self.strained_rounds, self.before_cuts) = (0, None);

@@ -365,6 +365,7 @@ impl State {
         act: impl FnOnce(&mut Outgoing) -> T,
     ) -> Option<T> {
         let session = self.outgoing.get_mut(&id)?;
+        let _span = tracing::trace_span!("path", peer = %session.to).entered();
         let outcome = act(session);
         let Outgoing { socket, end, path, alarm, .. } = session;
         for packet in end.out.drain(..) {

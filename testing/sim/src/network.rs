@@ -48,20 +48,23 @@ struct Cut {
 #[derive(Debug)]
 struct ThinLink {
     bytes_per_second: u64,
+    /// The longest that a datagram may wait.
+    datagram_queue: Micros,
     live_until: Micros,
     busy_until: Micros,
 }
 
 impl ThinLink {
     fn new(bytes_per_second: u64) -> Self {
-        Self { bytes_per_second, live_until: 0, busy_until: 0 }
+        Self { bytes_per_second, datagram_queue: LONGEST_QUEUE, live_until: 0, busy_until: 0 }
     }
 
     /// When a frame that reaches the link at `due` has passed it, unless it is dropped.
     fn pass(&mut self, lane: Lane, bytes: usize, due: Micros) -> Option<Micros> {
         let time = bytes as u64 * SECOND / self.bytes_per_second;
         let ahead = if lane != Lane::Bulk { self.live_until } else { self.busy_until };
-        if ahead > due + LONGEST_QUEUE {
+        let is_datagram = matches!(lane, Lane::Datagram | Lane::Spare);
+        if ahead > due + if is_datagram { self.datagram_queue } else { LONGEST_QUEUE } {
             return None;
         }
         self.busy_until = self.busy_until.max(due) + time;
@@ -82,6 +85,8 @@ pub struct Network {
     cuts_made: u64,
     thin: BTreeMap<Host, ThinLink>,
     uplinks: BTreeMap<Host, ThinLink>,
+    /// The hosts behind each shared link, and its directions: out and in.
+    shared: Vec<(BTreeSet<Host>, [ThinLink; 2])>,
     /// The bytes that each narrowed uplink has carried.
     pub carried: BTreeMap<Host, usize>,
     /// The last arrival on each connection. Its order must not leak into a run.
@@ -98,6 +103,7 @@ impl Network {
             cuts_made: 0,
             thin: BTreeMap::new(),
             uplinks: BTreeMap::new(),
+            shared: Vec::new(),
             carried: BTreeMap::new(),
             last_arrival: HashMap::new(),
         }
@@ -130,13 +136,31 @@ impl Network {
         link.pass(lane, bytes, now).inspect(|_| *self.carried.entry(from).or_default() += bytes)
     }
 
+    /// Puts some hosts behind one link to all others, which drops a datagram that would wait for `queue`.
+    pub fn share_link(&mut self, hosts: BTreeSet<Host>, bytes_per_second: u64, queue: Micros) {
+        let way = |()| ThinLink { datagram_queue: queue, ..ThinLink::new(bytes_per_second) };
+        self.shared.push((hosts, [(); 2].map(way)));
+    }
+
     pub fn widen(&mut self, host: Host) {
+        self.shared.retain(|(hosts, _)| !hosts.contains(&host));
         self.thin.remove(&host);
     }
 
     /// When a frame that reaches the link of `to` at `due` has passed it. Gives `None` if so much
     /// waits that the sender's transport would drop the frame.
-    pub fn queue(&mut self, to: Host, lane: Lane, bytes: usize, due: Micros) -> Option<Micros> {
+    pub fn queue(
+        &mut self,
+        (from, to): (Host, Host),
+        lane: Lane,
+        bytes: usize,
+        mut due: Micros,
+    ) -> Option<Micros> {
+        for (hosts, ways) in &mut self.shared {
+            if hosts.contains(&from) != hosts.contains(&to) {
+                due = ways[usize::from(hosts.contains(&to))].pass(lane, bytes, due)?;
+            }
+        }
         self.thin.get_mut(&to).map_or(Some(due), |link| link.pass(lane, bytes, due))
     }
 
@@ -144,13 +168,14 @@ impl Network {
     pub fn heal_all(&mut self) {
         self.thin.clear();
         self.uplinks.clear();
+        self.shared.clear();
         self.cuts.clear();
         self.weather = Weather::default();
     }
 
     /// Whether a thin link delays frames, or frames that one delayed are still a second away.
     pub fn is_congested(&self, now: Micros) -> bool {
-        !(self.thin.is_empty() && self.uplinks.is_empty())
+        !(self.thin.is_empty() && self.uplinks.is_empty() && self.shared.is_empty())
             || self.last_arrival.values().any(|at| *at > now + SECOND)
     }
 

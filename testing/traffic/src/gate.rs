@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use meshrow_core::engine::Lane;
-use meshrow_core::ids::{MILLI, Micros, SECOND};
+use meshrow_core::ids::{MILLI, Micros};
+
+use super::links::{DATAGRAM_LIFE, NOTICE, RETRANSMISSION};
 
 /// Bulk is sent while the queue is shorter than this.
 const BULK_QUEUE: Micros = 20 * MILLI;
@@ -18,10 +20,6 @@ const STREAM_BYTES: usize = 16 << 20;
 const PACKET: usize = 1500;
 /// The transport drops spare copies once it has heard of a longer queue.
 const SPARE_QUEUE: Micros = 25 * MILLI;
-/// How long it keeps trying to get a datagram across.
-const DATAGRAM_LIFE: Micros = SECOND;
-/// What it takes beyond a round trip to notice that one was lost, and the same for TCP.
-const NOTICE: [Micros; 2] = [20 * MILLI, 200 * MILLI];
 
 /// A frame on its way through a gate.
 pub struct Passage<T> {
@@ -88,7 +86,7 @@ impl<T> Gate<T> {
         }
         let ends = (frame.lane == Lane::Bulk, frame.from, frame.to);
         let is_prompt = frame.bytes <= PACKET && !self.streams.contains_key(&ends);
-        let again_at = now + frame.round_trip + NOTICE[0];
+        let again_at = now + frame.round_trip + NOTICE;
         match frame.lane {
             Lane::Spare if now > self.short_at + frame.round_trip || !has_room => Outcome::Gone,
             Lane::Datagram if !has_room => match again_at < frame.since + DATAGRAM_LIFE {
@@ -100,7 +98,8 @@ impl<T> Gate<T> {
                 Outcome::Passes(self.book(now, frame.bytes), frame)
             }
             Lane::Live | Lane::Bulk => {
-                let stalls_until = if has_room { 0 } else { now + frame.round_trip + NOTICE[1] };
+                let stalls_until =
+                    if has_room { 0 } else { now + frame.round_trip + RETRANSMISSION };
                 let empty =
                     || Stream { frames: VecDeque::new(), bytes: 0, passed: 0, stalls_until };
                 let stream = self.streams.entry(ends).or_insert_with(empty);

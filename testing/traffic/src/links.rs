@@ -22,15 +22,21 @@ const REDIAL: Micros = 250 * MILLI;
 /// What TCP may send in the first round trip of a connection.
 const FIRST_WINDOW: usize = 10 * PACKET;
 /// How long TCP waits before it repeats a packet that no other has followed.
-const RETRANSMISSION: Micros = 200 * MILLI;
+pub const RETRANSMISSION: Micros = 200 * MILLI;
+/// How long the transport tries to get a datagram across.
+pub const DATAGRAM_LIFE: Micros = SECOND;
+/// What it takes beyond a round trip to notice that one was lost.
+pub const NOTICE: Micros = 20 * MILLI;
 /// The most of a frame that one datagram holds.
 const FRAGMENT: usize = 1200;
 /// The envelope's fleet and member, which datagrams leave off.
 const PREFIX: usize = 16;
 /// A datagram's header and authentication tag.
 const DATAGRAM_OVERHEAD: usize = 21;
-/// The transport sends a frame twice if it is likelier than this to be lost.
-const WORTH_DOUBLING: f64 = 0.018;
+/// On a path that loses this much, the transport copies a frame until it is no likelier than the second
+/// to be lost. Over a shorter round trip than the third, it does not.
+const COPIES: (f64, f64, Micros) = (0.025, 0.01, 20 * MILLI);
+const MOST_COPIES: usize = 5;
 /// IPv4 and UDP.
 const DATAGRAM_HEADERS: usize = 28;
 
@@ -167,16 +173,28 @@ impl Links {
         if may_be_lost && len <= MAX_DATAGRAM_FRAME && open <= now && !script.setup.tcp {
             let rest = len - PREFIX;
             let parts = rest.div_ceil(FRAGMENT);
-            let copies = if parts as f64 * loss > WORTH_DOUBLING { 2 } else { 1 };
+            let is_copied = lane == Lane::Datagram && loss >= COPIES.0 && 2 * delay >= COPIES.2;
+            let is_enough = |copies: &usize| parts as f64 * loss.powi(*copies as i32) <= COPIES.1;
+            let copies =
+                (1..MOST_COPIES).find(|it| !is_copied || is_enough(it)).unwrap_or(MOST_COPIES);
             let wire = Wire {
                 lane,
                 bytes: copies * (rest + parts * DATAGRAM_OVERHEAD),
                 datagrams: copies * parts,
             };
             let arrival = self.sending.book(now, lane, wire.bytes + wire.headers(), abroad) + delay;
-            let is_lost =
-                loss > 0.0 && (0..parts).any(|_| self.rng.f64() < loss.powi(copies as i32));
-            return if is_lost { Fate::Lost(wire) } else { Fate::Arrives(arrival, wire) };
+            // What is lost goes again a round trip later.
+            let (mut wait, mut lost) = (0, parts);
+            while loss > 0.0 && {
+                lost = (0..lost).filter(|_| self.rng.f64() < loss.powi(copies as i32)).count();
+                lost > 0
+            } {
+                wait += 2 * delay + NOTICE;
+                if lane == Lane::Spare || wait > DATAGRAM_LIFE {
+                    return Fate::Lost(wire);
+                }
+            }
+            return Fate::Arrives(arrival + wait, wire);
         }
         let wire = Wire { lane: stream, bytes, datagrams: 0 };
         let mut arrival =

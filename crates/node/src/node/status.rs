@@ -156,6 +156,19 @@ pub(super) fn by_name(name: &str) -> (&str, usize, &str) {
     (name.trim_end_matches(|c: char| c.is_ascii_digit()), name.len(), name)
 }
 
+fn overloaded_links_warning(regions: &[String], own: &str) -> Option<String> {
+    let named = match regions {
+        [] => return None,
+        [a, b, c, rest @ ..] if !rest.is_empty() => {
+            format!("{a}, {b}, {c} and {} more", rest.len())
+        }
+        all => all.join(", "),
+    };
+    Some(format!(
+        "the link into {own} from {named} cannot carry the writes, so they arrive late; give it more room, or write less"
+    ))
+}
+
 fn fleet_status(running: &Running, region: String, limits: Limits) -> Status {
     let (fleet_state, status) = (running.engine.fleet_state(), running.engine.status());
     let of_old_disks = member_warnings::of_old_disks(fleet_state, &status, limits);
@@ -166,6 +179,7 @@ fn fleet_status(running: &Running, region: String, limits: Limits) -> Status {
         Vec::from_iter(member_warnings::of_silent(fleet_state)),
         Vec::from_iter(member_warnings::of_term(fleet_state)),
         of_old_disks,
+        Vec::from_iter(overloaded_links_warning(&status.overloaded_links, &region)),
         fork_warning(running),
         Vec::from_iter(running.engine.needs_operator().then(|| OLD_VOTES.to_owned())),
         Vec::from_iter(running.engine.awaits_proof().then(|| UNPROVEN.to_owned())),

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 
+use super::bad_links::Flap;
 use super::{Scenario, pick};
 use crate::disk::Disk;
 use crate::network::{CutId, Host, Weather};
@@ -39,6 +40,9 @@ pub enum Fault {
     RegionMove,
     LongSilence,
     Leave,
+    FullLink,
+    Flapping,
+    HalfCut,
     // From here on, a disk may be lost.
     Wipe,
     EmptyMount,
@@ -143,6 +147,13 @@ const MINORITIES: [(Fault, &str, usize); 1] =
 pub const MOVES_FROM: u64 = 7_000_000_000;
 const MOVES: [(Fault, &str, usize); 2] =
     [(Fault::Move, "fault: a node moves", 6), (Fault::RegionMove, "fault: a region moves", 2)];
+/// Seeds from here on give regions bad links instead.
+pub const BAD_LINKS_FROM: u64 = 8_000_000_000;
+const BAD_LINKS: [(Fault, &str, usize); 3] = [
+    (Fault::FullLink, "fault: a region's link is full", 4),
+    (Fault::Flapping, "fault: a link flaps", 3),
+    (Fault::HalfCut, "fault: a node reaches only one other", 3),
+];
 /// Seeds from here on evict members as well.
 pub const EVICTIONS_FROM: u64 = 9_000_000_000;
 const EVICTIONS: [(Fault, &str, usize); 2] =
@@ -202,7 +213,8 @@ pub fn deal(seed: u64, rng: &mut fastrand::Rng) -> Vec<(Fault, &'static str)> {
         BRANCHES_FROM..MINORITIES_FROM => &BRANCHES,
         MINORITIES_FROM..GUARANTORS_FROM => &MINORITIES,
         GUARANTORS_FROM..MOVES_FROM => &GUARANTORS,
-        MOVES_FROM..EVICTIONS_FROM => &MOVES,
+        MOVES_FROM..BAD_LINKS_FROM => &MOVES,
+        BAD_LINKS_FROM..EVICTIONS_FROM => &BAD_LINKS,
         EVICTIONS_FROM..CHURN_FROM => &EVICTIONS,
         // In half of these no disk is lost but by leaving, and so no write may be.
         CHURN_FROM.. if is_gentle && seed.is_multiple_of(2) => &CHURN[..2],
@@ -223,6 +235,7 @@ pub enum Undo {
     Heal(CutId),
     ClearWeather,
     Widen(Host),
+    Flap(Flap),
     SetClock(Host),
 }
 
@@ -246,6 +259,7 @@ impl Scenario {
             }
             Undo::ClearWeather => self.world.network.weather = Weather::default(),
             Undo::Widen(host) => self.world.network.widen(host),
+            Undo::Flap(flap) => self.flap(flap),
             Undo::SetClock(host) => self.world.machines[host].skew = 0,
         }
     }
@@ -286,6 +300,9 @@ impl Scenario {
                 self.world.network.narrow(host, bytes_per_second);
                 self.afterwards(Undo::Widen(host));
             }
+            Fault::FullLink => self.fill_link(host),
+            Fault::Flapping => self.begin_flapping(host),
+            Fault::HalfCut => self.half_cut(host),
             Fault::MixedBurst => {
                 for _ in 0..self.rng.usize(4..40) {
                     let pad = Statement::Pad(pick(&mut self.rng, &[0, 0, 20_000, 70_000]));

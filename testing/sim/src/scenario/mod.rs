@@ -3,6 +3,7 @@
 //! Each seed turns on only some kinds of fault. Runs with few kinds go deeper into each than a
 //! uniform mix would.
 
+mod bad_links;
 mod branches;
 mod churn;
 mod departures;
@@ -18,8 +19,9 @@ use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_geo::Region;
 
 pub use self::faults::{
-    BRANCHES_FROM, CHURN_FROM, CLAIMS_FROM, DEPARTURES_FROM, EVICTIONS_FROM, GUARANTORS_FROM,
-    LATE_WRITES_FROM, MINORITIES_FROM, MOVES_FROM, VOTER_TROUBLE_FROM, fault_names,
+    BAD_LINKS_FROM, BRANCHES_FROM, CHURN_FROM, CLAIMS_FROM, DEPARTURES_FROM, EVICTIONS_FROM,
+    GUARANTORS_FROM, LATE_WRITES_FROM, MINORITIES_FROM, MOVES_FROM, VOTER_TROUBLE_FROM,
+    fault_names,
 };
 use self::faults::{Fault, Undo};
 use crate::disk::Disk;

@@ -384,8 +384,11 @@ impl World {
         let Some(left) = left else { return self.count("frame: dropped at a thin link") };
         // About 300 Mbit/s.
         let due = left + self.delay(from, target) + self.rng.u64(..MILLI) + frame.len() as u64 / 40;
-        let due =
-            if is_cut { Some(due) } else { self.network.queue(target, lane, frame.len(), due) };
+        let due = if is_cut {
+            Some(due)
+        } else {
+            self.network.queue((from, target), lane, frame.len(), due)
+        };
         let Some(due) = due else { return self.count("frame: dropped at a thin link") };
         let deliver = |world: &mut Self, at| {
             world.queue.at(at, (target, Happening::Frame { from, frame: frame.clone() }));

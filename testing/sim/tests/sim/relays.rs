@@ -293,7 +293,7 @@ fn a_pull_whose_answer_is_stuck_in_a_queue_is_not_repeated_in_full() {
         world.just_until(has_asked)?;
         // Six seconds of other traffic get ahead of the answer.
         world.network.narrow(1, 250_000);
-        world.network.queue(1, Lane::Live, 1_500_000, world.now());
+        world.network.queue((0, 1), Lane::Live, 1_500_000, world.now());
         world.until("caught up", |world| world.disk(1).fleet_state.holds(last))?;
         let frames = world.tap.take().unwrap().into_iter().map(|(_, frame)| frame);
         let pulled = frames.filter(|frame| matches!(message(frame), Message::Pulled(_)));
@@ -358,6 +358,17 @@ fn a_large_write_holds_up_no_other_node_through_a_seal_or_a_restart() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_load_of_shorter_writes_holds_up_no_other_node_through_a_seal() {
+    play((6, 2), MB as u64, |world| {
+        let [sealer, light, far] = seal_beside_thin_links(world)?;
+        let last = write(world, sealer, 320, 50_000, MILLI)?;
+        let worst = worst_lag(world, (light, far), last)?;
+        assert!(worst < 3 * SECOND, "a small write took {worst} µs");
+        Ok(())
+    });
 }
 
 #[test]

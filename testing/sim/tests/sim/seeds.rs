@@ -90,6 +90,12 @@ fn churn_breaks_no_promise() {
 }
 
 #[test]
+fn bad_links_break_no_promise() {
+    let paths = ["frame: dropped at a thin link", "fault: a link flaps"];
+    assert_sound(scenario::BAD_LINKS_FROM, 16, &paths);
+}
+
+#[test]
 fn departures_break_no_promise() {
     let paths = ["stop: spared", "stop: not spared", "reply: the member is running"];
     assert_sound(scenario::DEPARTURES_FROM, 40, &paths);

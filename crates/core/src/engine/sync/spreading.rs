@@ -19,12 +19,17 @@ use crate::txn::{FRAGMENT_BYTES, Txn};
 const MUCH_BYTES: usize = 2 << 20;
 /// Any write should have spread in this time, so no chore waits for longer.
 const LONGEST: Micros = 30 * SECOND;
+/// Transactions over this size count as one long one, if an origin makes enough of them in this time.
+const SHORT_BYTES: usize = 2 << 10;
+const RUN: Micros = SECOND / 4;
 const REMEMBERED: usize = 1024;
 
 #[derive(Debug, Default)]
 pub struct Spreading {
     /// The long transactions that were lately committed here, oldest first, each with when.
     recent: VecDeque<(Micros, TxnId, usize)>,
+    /// When each origin began a run of shorter ones, and their bytes.
+    runs: BTreeMap<OriginId, (Micros, usize)>,
     seal: Delay,
     report: Delay,
     /// This node's latest long transaction at the time when neighbours began to lack any.
@@ -49,9 +54,18 @@ impl Delay {
 
 impl Spreading {
     pub fn on_committed(&mut self, now: Micros, txn: &Txn) {
-        if txn.encoded_len() > FRAGMENT_BYTES {
+        if txn.encoded_len() <= SHORT_BYTES {
+            return;
+        }
+        let origin = txn.id().origin;
+        let (since, bytes) =
+            self.runs.remove(&origin).filter(|it| now < it.0 + RUN).unwrap_or((now, 0));
+        let bytes = bytes + txn.encoded_len();
+        if bytes > FRAGMENT_BYTES {
             self.recent.drain(..usize::from(self.recent.len() == REMEMBERED));
-            self.recent.push_back((now, txn.id(), txn.encoded_len()));
+            self.recent.push_back((now, txn.id(), bytes));
+        } else {
+            self.runs.insert(origin, (since, bytes));
         }
     }
 
@@ -86,6 +100,7 @@ impl Spreading {
     }
 
     pub fn review_pruning(&mut self, node: &mut Node, anti_entropy: &AntiEntropy, now: Micros) {
+        self.runs.retain(|_, (since, _)| now < *since + RUN);
         // Every member holds a closed run, though no summary lists it.
         let has_spread =
             |id: &mut TxnId| node.durable.is_closed(id.origin) || !anti_entropy.is_lacked(now, *id);

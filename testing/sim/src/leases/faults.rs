@@ -51,7 +51,7 @@ impl Fleet {
         for _ in 0..self.rng.usize(..3) {
             let ban =
                 Key::Ban(self.world.true_wall() + self.rng.u64(..12 * SECOND), self.next_serial());
-            self.processes[host].iter_mut().for_each(|it| it.bans.push(ban));
+            self.processes[host].iter_mut().for_each(|it| it.asked.inserts.push(ban));
         }
     }
 
@@ -128,7 +128,15 @@ impl Fleet {
         self.last_fault = self.world.now();
     }
 
-    fn heal(&mut self) {
+    /// Has a host delete the presence of an agent's holder, as after a false verdict.
+    pub fn hide_wrongly(&mut self, host: Host, agent: usize) {
+        let holder = self.world.disk(self.agents[agent].host).member;
+        let rows = self.tables[host].presences().filter(|it| it.member == holder);
+        let process = self.processes[host].as_mut().expect("it runs");
+        process.asked.deletes.extend(rows.map(Key::Presence));
+    }
+
+    pub fn heal(&mut self) {
         self.world.heal();
         self.sides.fill(0);
         self.last_fault = self.world.now();

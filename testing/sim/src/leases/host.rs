@@ -23,8 +23,8 @@ pub(super) struct Process {
     /// How many writes it has made.
     writes: usize,
     writing: Option<Writing>,
-    /// Bans that clients have asked for.
-    pub bans: Vec<Key>,
+    /// What its next write is to do besides.
+    pub asked: Change,
 }
 
 #[derive(Default)]
@@ -59,8 +59,8 @@ impl Fleet {
         process.holder.observe(&outlook);
         self.renew(host, &mut process.holder)?;
         if process.writing.is_none() {
-            let mut writing = Writing { since: now, ..Writing::default() };
-            writing.change.inserts.append(&mut process.bans);
+            let change = std::mem::take(&mut process.asked);
+            let mut writing = Writing { since: now, change, ..Writing::default() };
             self.hold(host, &process.holder, &outlook, &mut writing);
             if let Some(duty) = &outlook.duty {
                 self.judge(host, &mut process, (outlook.now, duty), &mut writing);
@@ -78,8 +78,8 @@ impl Fleet {
     fn start(&self, host: Host, origin: OriginId, now: Micros) -> Process {
         let mut holder = Holder::new(self.world.disk(host).member, now);
         holder.match_table(now, &self.leases_of(host, holder.member()));
-        let (janitor, sweep, writing, bans) = Default::default();
-        Process { origin, holder, janitor, sweep, writes: 0, writing, bans }
+        let (janitor, sweep, writing, asked) = Default::default();
+        Process { origin, holder, janitor, sweep, writes: 0, writing, asked }
     }
 
     /// A lease's nonce ends in its TTL.

@@ -1,6 +1,7 @@
 //! Leases and expiry.
 
-use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_core::ids::{MILLI, MemberId, SECOND};
+use meshrow_core::lease::{Duty, Janitor};
 use meshrow_sim::leases::{self, Fleet};
 use meshrow_sim::world::Counts;
 
@@ -34,7 +35,7 @@ fn time_to_hide(seed: u64, regions: usize, silent: &[usize]) -> u64 {
     assert_eq!(served(&fleet), others.len() * agents.len());
     let began = fleet.world.now();
     fleet.split_off(silent);
-    while served(&fleet) > 0 {
+    while served(&fleet) > 0 && fleet.world.now() < began + 60 * SECOND {
         fleet.run(100 * MILLI).unwrap();
     }
     (fleet.world.now() - began) / MILLI
@@ -69,4 +70,38 @@ fn a_region_that_is_cut_off_hides_its_own_dead_and_keeps_its_last_view_of_the_re
         fleet.run(10 * SECOND).unwrap();
         assert_eq!(agents.map(|it| fleet.serves(reader, it)), [true, false, true]);
     }
+}
+
+#[test]
+fn a_member_that_is_hidden_without_noticing_shows_itself_again() {
+    let mut fleet = Fleet::new(meshrow_seeds::seed(0), 1).unwrap();
+    let agent = fleet.spawn(2);
+    fleet.run(3 * SECOND).unwrap();
+    fleet.hide_wrongly(0, agent);
+    fleet.run(3 * SECOND).unwrap();
+    assert!(fleet.serves(0, agent));
+}
+
+#[test]
+fn a_row_that_comes_after_its_members_death_is_hidden_too() {
+    let mut fleet = Fleet::new(meshrow_seeds::seed(0), 2).unwrap();
+    fleet.split_off(&[4, 5]);
+    let agent = fleet.spawn(5);
+    fleet.run(15 * SECOND).unwrap();
+    assert!(fleet.serves(4, agent) && !fleet.serves(0, agent));
+    fleet.world.kill(5);
+    fleet.heal();
+    let has_come = |_| fleet.run(100 * MILLI).is_ok() && fleet.serves(0, agent);
+    assert!((0..200).any(has_come));
+    fleet.run(10 * SECOND).unwrap();
+    assert!(!fleet.serves(0, agent));
+}
+
+#[test]
+fn an_unknown_holder_is_taken_for_gone_only_once_the_voters_agree() {
+    let (mut janitor, holders) = (Janitor::default(), [MemberId(7)].into());
+    let mut departed =
+        |now, fresh_at| janitor.departed(now, &Duty { fresh_at, ..Duty::default() }, &holders);
+    assert_eq!([departed(10, Some(9)), departed(20, None), departed(30, Some(9))], [[]; 3]);
+    assert_eq!(departed(40, Some(11)), [MemberId(7)]);
 }

@@ -2,6 +2,7 @@
 
 mod beside;
 mod command;
+mod example;
 mod expiry;
 mod faults;
 

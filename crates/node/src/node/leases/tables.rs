@@ -102,7 +102,11 @@ impl Swept {
         let Self { table, column, key, .. } = self;
         let some =
             format!("SELECT {key} FROM {table} WHERE {condition} ORDER BY {column} LIMIT {BATCH}");
-        Statement::new(format!("DELETE FROM {table} WHERE ({key}) IN ({some})"), params)
+        // Without the outer query, SQLite would scan the table for the keys.
+        Statement::new(
+            format!("DELETE FROM {table} WHERE ({key}) IN (SELECT * FROM ({some}))"),
+            params,
+        )
     }
 
     /// Gives the earliest deadline, the same in seconds, and its row's key.
@@ -225,5 +229,44 @@ impl Node {
         };
         let options = WriteOptions { caller, strict: Some(false), ..WriteOptions::default() };
         self.commit(script, &options, &Notify::new()).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_statement_reads_a_whole_table() {
+        let ddl = "CREATE TABLE t (a TEXT, b INT, c, e TIMESTAMPTZ,
+                l TEXT REFERENCES meshrow_leases ON DELETE CASCADE, PRIMARY KEY (a DESC, l, b, e))
+            WITH (ttl_expiration_expression = 'e');
+            CREATE TABLE u (e TIMESTAMP, a, PRIMARY KEY (e, a)) WITH (ttl_expiration_expression = 'e')";
+        let (catalog, member) = (Catalog::from_ddl(&[ddl]).unwrap(), MemberId(1));
+        let (tables, conn) =
+            (Tables::of(&catalog), rusqlite::Connection::open_in_memory().unwrap());
+        catalog.statements().for_each(|sql| conn.execute_batch(sql).unwrap());
+        let id = LeaseId { holder: member, nonce: 1 };
+        let mut all =
+            [tables.end(&[id, id]), tables.clear(member), tables.holders().collect()].concat();
+        all.extend(tables.expiring.iter().flat_map(|it| [it.oldest(), it.expire(Value::Null)]));
+        all.extend([
+            tables.leased[0].orphans(member),
+            tables.leased[0].any_row_of(id),
+            leases_of(member),
+        ]);
+        for Statement { sql, .. } in all {
+            let mut plan = conn.prepare(&format!("EXPLAIN QUERY PLAN {sql}")).unwrap();
+            let steps = plan.raw_query().mapped(|row| row.get::<_, String>(3));
+            for step in steps.map(Result::unwrap) {
+                let scanned = step.strip_prefix("SCAN ").and_then(|it| it.split(' ').next());
+                let stops_at_once = sql.ends_with("LIMIT 1");
+                let is_table = scanned.is_some_and(|it| catalog.table(it).is_some());
+                assert!(
+                    (!is_table || stops_at_once) && !step.contains("ORDER BY"),
+                    "{sql}: {step}"
+                );
+            }
+        }
     }
 }

@@ -19,6 +19,6 @@ A further 192 runs with the fix all passed, with at most 2.19 MB and 17.0 s. So 
 
 **Cost.** From a peer's silence until its next answer, pushes to it from another region are left to repair beyond 64 KiB.
 
-**What is left.** A burst in the first 2.5 s of a cut can still queue, since nothing shows the cut yet. Before the fix, such runs received up to 4.6 MB and took up to 25 s. In one, the jam made a link pass for one-way, which added 1 MB of repeats. `known_issue_a_burst_just_after_a_cut_is_queued_more_than_once` shows the extra pushes.
+**A burst in the first 2.5 s of a cut** still queued several times over, since nothing shows the cut yet. Such runs received up to 4.6 MB and took up to 25 s. [A heavy origin's writes now cross once](../full-links.md), and the transport drops a lighter push that has waited for a second. `a_burst_just_after_a_cut_is_queued_only_once` counts what is sent into the cut. The test before it also counted a detour's first leg, which waits nowhere.
 
 **Tests.** `little_of_a_burst_is_pushed_over_a_link_that_was_cut_while_idle`, in the simulator. `all_of_a_burst_is_pushed_over_a_link_that_was_cut_and_healed_while_idle` checks that the limit ends.

@@ -89,6 +89,8 @@ pub struct Network {
     shared: Vec<(BTreeSet<Host>, [ThinLink; 2])>,
     /// The bytes that each narrowed uplink has carried.
     pub carried: BTreeMap<Host, usize>,
+    /// The bytes that have been sent into cuts, where a real transport would queue them.
+    pub sent_into_cuts: usize,
     /// The last arrival on each connection. Its order must not leak into a run.
     last_arrival: HashMap<(Host, Host, u8), Micros>,
 }
@@ -105,6 +107,7 @@ impl Network {
             uplinks: BTreeMap::new(),
             shared: Vec::new(),
             carried: BTreeMap::new(),
+            sent_into_cuts: 0,
             last_arrival: HashMap::new(),
         }
     }

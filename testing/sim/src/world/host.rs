@@ -378,6 +378,7 @@ impl World {
             tap.push((from, frame.clone()));
         }
         let (now, is_cut) = (self.now(), self.network.is_cut(from, target));
+        self.network.sent_into_cuts += if is_cut { frame.len() } else { 0 };
         let stays = is_cut || self.machines[from].region.name == self.machines[target].region.name;
         let left =
             if stays { Some(now) } else { self.network.depart(from, lane, frame.len(), now) };

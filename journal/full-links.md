@@ -1,0 +1,49 @@
+# Broadcast over thin, flapping and half-cut links
+
+**In short.** Three copies of every write made a thin link collapse. Exits now time each region's answers, and give way in steps: spare copies first, then heavy origins, then all pushes. A link that has failed is distrusted, and a node that is cut off at home sends its writes round. Good links keep three copies, since nothing cheaper kept today's lag.
+
+## The problem
+
+An independent stress test, run by a model, sent real TCP and UDP through queues. A link that could carry one copy 2.7 times over left its region 26 s behind. One node's load of 10 MB made other origins 16 to 28 s late there. A link that was down for 2 s in every 4 was ten times worse than a dead one, and a node that reached one far peer made healthy nodes four times later.
+
+Our simulators showed none of this, since each node had a link of its own, with a queue that never ended. The traffic simulator now has a region's shared link with a bounded queue, and the old code fails there in the same ways. The transport's part is a model: repeats, copies, and bulk that yields at a queue of 20 ms.
+
+## The limits
+
+Larkspan's writes are 2.7 Mbit/s for one copy, with headers. At 1.3 times that, 0.8 Mbit/s is left for all else. A bulk edit of 200 kB then needs 2 s, so its origin's later writes cannot make 250 ms, whatever the protocol. No sender learns of a narrowing in under a round trip. Meanwhile 57% of the packets are lost, and making up for each lost 100 ms takes 190.
+
+A cut cannot be noticed in under a round trip either. Between Ashburn and Frankfurt that is 100 ms, and the detour by Singapore takes 190, so the first writes need about 300.
+
+## The design
+
+| Part | Where | Rule |
+|---|---|---|
+| Room | `overlay/push/room.rs` | Answers that are 30 ms late for 35 ms show a queue. Spare copies pause for 2, 8, 32 or 64 s, and return over twice that |
+| Weights | `weights.rs` | An origin that has sent 192 KiB in the last second, in batches too long for datagrams, crosses once in the bulk lane. On a thin link, so does any transaction over 16 KiB |
+| Overload | `room.rs` | After 3 s of loss with a queue, origins over a falling weight are not pushed. The limit rises again once the entry says that it has caught up |
+| Fetchers | `full_links.rs`, `engine/sync/fetchers.rs` | Only the entry pulls over a full link, and it passes on what it gets. Nobody pulls what is still arriving in order |
+| Hedges | `links.rs` | What an overdue answer leaves unconfirmed takes a detour at once |
+| Trust | `trust.rs` | After a failure, writes take the detour too for 4 s, doubling up to 256 |
+| Cut off at home | `duties.rs` | A node that doubts its whole region asks a far helper for a detour back into it |
+
+No new message was needed. The three new fields end their frames, where 0.5.0 ignores them.
+
+RESULTS
+
+## What failed, and wrong guesses
+
+- **Judging each link by itself.** A full link loses asks, so its entry is doubted, and the next entry's link begins with no history and all spare copies. Room is now kept for each region and plane.
+- **Our own repairs made the jam.** As a link narrowed, hedges and resent batches tripled the load, and kept it overflowing for so long that pushes were stopped. Both now wait while an answer is late, and a fleet of over eight regions hedges 80 ms later.
+- **Backpressure's questions took a quarter of a thin link,** and asked more often the later it was. A member behind one is now asked twice a second.
+- **Guessing from an idle link that the region has caught up.** Pulls that only keep up leave a link busy too, so pushes never came back. The entry now says so.
+- **Spare copies came back and took all of bulk's room,** since bulk keeps a shorter queue than the one that stops them. While they are returning, 15 ms for 0.4 s stops them too.
+- **Letting a slow first entry stop the other planes** was rejected on paper. That is just when they are needed.
+- **Pushing on whatever was pulled from its author** was the first idea for a half-cut node. After a partition, or behind a thin link, many nodes would do that at once. The cut-off node knows better, and needs only an existing message.
+- **A seal hid behind a load.** A voter left seals to others only behind transactions of over 64 KiB, so 200 of 50 kB did not count. The traffic simulator never prunes, and could not show that.
+
+## What is left
+
+- **A link that narrows suddenly** to 1.3 copies is 1 to 3 s late for about 4 s, while the first losses are made up.
+- **A starved machine looks like a queue,** so spare copies to it stop. An entry's death in such a region then costs a detour or a second, and not a few milliseconds.
+- **A backlog** still reaches many regions through [a tree of pulls](bugs/heavy_data_reaches_many_regions_late.md). Its author could push it instead, handing each batch to another region to copy, as it does with live loads. That uses every uplink in two hops. It needs a window of about 8 MiB, so that inboxes keep what comes out of order, and pulls must stand aside meanwhile.
+- **Decrees** still [lie in their publisher's order](bugs/schema_change_behind_large_write_delays_others.md). A way of their own would not be enough for a schema change, which promise 5 puts after its node's earlier writes. There, a write must depend only on changes to its own tables. Seals and other decrees could go in a second origin of each voter, but reports, seals and the end of a run all assume one origin for each run. Neither is built.

@@ -28,7 +28,24 @@ A cut cannot be noticed in under a round trip either. Between Ashburn and Frankf
 
 No new message was needed. The three new fields end their frames, where 0.5.0 ignores them.
 
-RESULTS
+## Fewer copies on good links
+
+The target was 1.7 copies at today's lag, with a relay's death and 1% loss. We built parity, with the library `reed-solomon-erasure`: each plane carries one of three shards, and the first two entries each join any two. These are simulated, with 120 nodes in 20 regions, one run of 10 s each. [The patch](../experiments/broadcast/parity.patch) has them all.
+
+| Between regions | Copies of the rows | Mbit/s into a region | Packets' CPU for a row, µs | Excess p50 | p99 / p99.9 at 1% loss | With 5% frozen too | The longest lag with 5% frozen |
+|---|---|---|---|---|---|---|---|
+| Before this work | 3.0 | 7.9 | 6.2 | 3.7 | 9 / 13 | 10 / 13 | 141 |
+| **Three copies** | 3.0 | 8.0 | 6.2 | 3.7 | 9 / 13 | 10 / 14 | 147 |
+| Two | 2.0 | 5.5 | 6.0 | 3.7 | 9 / 18 | 10 / 62 | 268 |
+| Parity | 1.66 | 5.3 | 11.5 | 4.1 | 6 / 91 | 8 / 159 | 663 |
+| Spare copies of short writes only | 1.79 | 5.2 | 6.1 | 3.7 | 11 / 172 | 55 / 403 | 1,264 |
+| One | 1.0 | 2.8 | 5.6 | 3.7 | 166 / 242 | 324 / 1,012 | 1,766 |
+
+Parity meets the count and the p99. But a write is 230 bytes and a packet's wrapping 60, so on the wire it saves no more than two plain copies do. It also nearly doubles the CPU for packets, since shards must meet inside the region, and that leaves out the coding. No design under two copies can hide two faults at once, which is what a dead relay and a lost packet are.
+
+So good links keep three copies, and **the target is missed**. The bytes matter where a link is short of them, and there the count now falls to one by itself. Two copies are the next best, if bytes between regions come to cost money.
+
+We first took `reed-solomon-simd`. With it the simulation had not ended after several times as long, probably since each repair of even two shards runs a transform of 65,536 points.
 
 ## What failed, and wrong guesses
 

@@ -326,6 +326,7 @@ impl<T: Clone> Links<T> {
         let (is_spare, plane) = (duty.is_spare(&batch), duty.plane().unwrap_or(Plane::First));
         let weight = |fragment: &_| self.weights.of(now, plane, fragment);
         let room = self.rooms.get_mut(region, plane);
+        room.lift_lapsed_limit(now);
         link.watch = WATCHES[usize::from(self.regions > FEW_REGIONS)];
         (link.ways.region, link.ways.planes[plane as usize]) = (region, true);
         let parts = if is_spare && !room.takes_spare(now) {

@@ -31,8 +31,8 @@ const THIN: Micros = 600 * SECOND;
 /// Loss is judged over this many batches.
 const SAMPLE: u32 = 32;
 /// The percentages of lost batches that show a full link: with a queue, and without. Less is a poor
-/// link, where spare copies are what helps.
-const OVERFLOWING: [u32; 2] = [5, 50];
+/// link, where spare copies are what helps, or one that a TCP flow fills, where pulls would starve.
+const OVERFLOWING: [u32; 2] = [25, 50];
 /// Spare copies have long gone from a link that has overflowed for this long.
 const LASTING: Micros = 3 * SECOND;
 /// An overflow is over once it has not shown for this long.
@@ -42,6 +42,9 @@ const LIMITS: [u64; 7] = [u64::MAX, 192 << 10, 64 << 10, 16 << 10, 4 << 10, 1 <<
 const STEP: Micros = 400 * MILLI;
 /// How often the limit rises again, at first and at worst. That time doubles whenever it has risen in vain.
 const RISE: (Micros, Micros) = (500 * MILLI, 16 * SECOND);
+/// Without an answer for this long, nothing shows that there is still reason for a limit. The link may
+/// also have come to work only one way, so that no pull crosses it.
+const LAPSE: Micros = 4 * SECOND;
 /// After a queue, silence is put down to it for this long, and not to a failure.
 const CONGESTED: Micros = 2 * SECOND;
 /// Pulls take about this long to bring what it has cost.
@@ -87,6 +90,7 @@ impl Rooms {
 pub struct Room {
     /// The quickest answers of this epoch and the last, and when this one ends.
     quickest: ([Option<Micros>; 2], Micros),
+    answered_at: Micros,
     late_since: Option<Micros>,
     /// The same for the queue that bulk keeps, with how many answers have shown it.
     busy_since: Option<(Micros, u32)>,
@@ -125,6 +129,8 @@ impl Room {
         let queue = round_trip - last.map_or(this, |it| it.min(this));
         self.late_since = self.late_since.or(Some(now)).filter(|_| queue > QUEUED);
 
+        self.lift_lapsed_limit(now);
+        self.answered_at = now;
         let is_queued = self.is_queued(now);
         let has_queue = is_queued || queue > QUEUED && self.is_congested(now);
         if let (sent @ SAMPLE.., missed) = self.sample {
@@ -156,6 +162,12 @@ impl Room {
             _ => 0,
         };
         self.full = Some((now, pause.min(PAUSES.len() - 1)));
+    }
+
+    pub fn lift_lapsed_limit(&mut self, now: Micros) {
+        if now > self.answered_at + LAPSE {
+            self.step.0 = 0;
+        }
     }
 
     fn fall_to(&mut self, now: Micros, step: usize) {
@@ -231,5 +243,60 @@ impl Room {
     pub fn takes_spare(&mut self, now: Micros) -> bool {
         self.credit += self.share(now);
         self.credit.checked_sub(1000).map(|left| self.credit = left).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_TRIP: Micros = 100 * MILLI;
+
+    /// Gives an answer each 50 ms of a span, which has waited for so long.
+    fn answer(room: &mut Room, span: std::ops::Range<Micros>, queue: Micros, is_behind: bool) {
+        for now in span.step_by(50 * MILLI as usize) {
+            room.on_answer(now, ROUND_TRIP + queue);
+            room.on_progress(now, is_behind);
+        }
+    }
+
+    fn jammed_until(end: Micros) -> Room {
+        let mut room = Room::default();
+        answer(&mut room, 0..SECOND, 0, false);
+        answer(&mut room, SECOND..end, SECOND, false);
+        room
+    }
+
+    #[test]
+    fn answers_that_a_stalled_node_gives_at_once_show_no_queue() {
+        let mut room = Room::default();
+        answer(&mut room, 0..SECOND, 0, false);
+        [900, 500, 100]
+            .into_iter()
+            .for_each(|it| room.on_answer(2 * SECOND, ROUND_TRIP + it * MILLI));
+        assert!(room.takes_spare(2 * SECOND) && !room.is_thin(2 * SECOND));
+    }
+
+    #[test]
+    fn a_short_jam_stops_only_spare_copies_and_those_for_a_while() {
+        let mut room = jammed_until(3 * SECOND);
+        assert!(!room.takes_spare(4 * SECOND) && !room.is_overloaded());
+        assert!((0..10).all(|_| room.takes_spare(9 * SECOND)));
+    }
+
+    #[test]
+    fn pushes_return_after_a_long_jam_once_the_region_has_caught_up() {
+        let mut room = jammed_until(10 * SECOND);
+        answer(&mut room, 10 * SECOND..20 * SECOND, 0, true);
+        assert_eq!(room.limit(), 0);
+        answer(&mut room, 20 * SECOND..24 * SECOND, 0, false);
+        assert!(!room.is_overloaded());
+    }
+
+    #[test]
+    fn pushes_return_if_no_more_answers_come() {
+        let mut room = jammed_until(10 * SECOND);
+        room.lift_lapsed_limit(15 * SECOND);
+        assert!(!room.is_overloaded());
     }
 }

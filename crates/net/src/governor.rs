@@ -10,7 +10,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -40,11 +40,10 @@ const LOSSY_PATIENCE: u32 = 5;
 pub(crate) struct Valve {
     /// Rung by each write.
     pub wake: Notify,
-    /// Bytes a second, or 0 for no limit.
+    /// Bytes a second, or 0 for no limit. Link shaping heeds it, as the kernel does.
     limit: AtomicU64,
-    /// On a shaped link, the bytes that have been written, and those that have crossed.
-    pub written: AtomicU64,
-    pub crossed: AtomicU64,
+    /// The bytes that link shaping holds back from the socket.
+    pub shaped: AtomicUsize,
 }
 
 impl Valve {
@@ -58,8 +57,7 @@ pub(crate) struct Overseer<'a> {
     pub shared: &'a Arc<Shared>,
     pub to: Address,
     pub valve: &'a Valve,
-    /// Absent on a shaped link, which heeds the valve itself.
-    pub socket: Option<Connection>,
+    pub socket: Connection,
 }
 
 impl Overseer<'_> {
@@ -89,7 +87,7 @@ impl Overseer<'_> {
                 let is_lossy = self.shared.datagrams.is_lossy(self.to);
                 if std::mem::replace(&mut is_lenient, is_lossy) != is_lossy {
                     let patience = stall * if is_lossy { LOSSY_PATIENCE } else { 1 };
-                    self.socket.into_iter().for_each(|socket| socket.set_patience(patience));
+                    self.socket.set_patience(patience);
                 }
                 sleep(if is_watched { TICK } else { stall / STUCK }).await;
             }
@@ -105,17 +103,16 @@ impl Overseer<'_> {
     }
 
     /// The bytes that have crossed, and whether more are to.
-    fn progress(&self) -> (u64, bool) {
-        let crossed = self.valve.crossed.load(Relaxed);
-        let shaped = || (crossed, crossed < self.valve.written.load(Relaxed));
-        self.socket.map_or_else(shaped, Connection::progress)
+    pub fn progress(&self) -> (u64, bool) {
+        let (bytes, is_busy) = self.socket.progress();
+        (bytes, is_busy || self.valve.shaped.load(Relaxed) > 0)
     }
 
     fn set_limit(&self, governor: &Governor) {
         let limit = governor.pace.rate().map_or(0, |rate| rate as u64);
         if self.valve.limit.swap(limit, Relaxed) != limit {
             tracing::trace!(peer = %self.to, limit, "paced bulk");
-            self.socket.into_iter().for_each(|socket| socket.pace(self.valve.limit()));
+            self.socket.pace(self.valve.limit());
         }
     }
 }

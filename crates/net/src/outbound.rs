@@ -1,13 +1,7 @@
 //! One task for each peer and lane: dials when it is wanted, writes frames, and dials again after a failure.
 
 use std::{
-    hash::BuildHasher,
-    io,
-    net::SocketAddr,
-    os::fd::AsRawFd,
-    pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    hash::BuildHasher, io, net::SocketAddr, os::fd::AsRawFd, pin::pin, sync::Arc, time::Duration,
 };
 
 use snow::TransportState;
@@ -244,15 +238,15 @@ impl Sender<'_> {
         is_paced: bool,
     ) -> io::Result<()> {
         let valve = &Valve::default();
-        let socket = self.path.is_none().then(|| Connection(writer.as_ref().as_raw_fd()));
+        let socket = Connection(writer.as_ref().as_raw_fd());
         let overseer = Overseer { shared: self.shared, to: self.route.to, valve, socket };
         let writing = async {
             let Some(path) = &self.path else {
-                return self.pump(Sink::Socket(writer), cipher, valve).await;
+                return self.pump(Sink::Socket(writer), cipher, &overseer).await;
             };
             let (line, carrier) =
                 DelayLine::new(path, self.route.lane, writer, self.shared.timeouts.stall, valve)?;
-            let pump = self.pump(Sink::Shaped(line), cipher, valve);
+            let pump = self.pump(Sink::Shaped(line), cipher, &overseer);
             tokio::try_join!(biased; pump, Box::pin(carrier)).map(drop)
         };
         tokio::select! {
@@ -266,7 +260,7 @@ impl Sender<'_> {
         &self,
         mut sink: Sink<'_>,
         mut cipher: TransportState,
-        valve: &Valve,
+        overseer: &Overseer<'_>,
     ) -> io::Result<()> {
         let Shared { datagrams, outbox, tally, timeouts, .. } = &**self.shared;
         let mut idle = pin!(sleep(timeouts.idle));
@@ -277,7 +271,7 @@ impl Sender<'_> {
                 let (way, batch) = match keepalive.take() {
                     Some(batch) => (Way::Stream, batch),
                     None => {
-                        let Some(way) = self.choose(&mut carrier, &sink)? else { break true };
+                        let Some(way) = self.choose(&mut carrier, overseer)? else { break true };
                         let Some(batch) = outbox.take(self.route) else { break false };
                         carrier.is_in_frame = batch.is_unfinished;
                         (way, batch)
@@ -294,8 +288,7 @@ impl Sender<'_> {
                     record::seal(&mut cipher, &{ batch.plain }).map_err(io::Error::other)?;
                 tally.writes.add(1);
                 tally.bytes_out.add(record.len());
-                valve.written.fetch_add(record.len() as u64, Relaxed);
-                valve.wake.notify_one();
+                overseer.valve.wake.notify_one();
                 match &mut sink {
                     Sink::Socket(writer) => writer.write_all(&record).await?,
                     Sink::Shaped(line) => line.push(record).await,
@@ -330,16 +323,12 @@ impl Sender<'_> {
         }
     }
 
-    fn choose(&self, carrier: &mut Carrier, sink: &Sink<'_>) -> io::Result<Option<Way>> {
+    fn choose(&self, carrier: &mut Carrier, overseer: &Overseer<'_>) -> io::Result<Option<Way>> {
         if self.route.lane != Lane::Live {
             return Ok(Some(Way::Stream));
         }
-        let is_stream_empty = || match sink {
-            Sink::Socket(writer) => !Connection(writer.as_ref().as_raw_fd()).progress().1,
-            Sink::Shaped(line) => line.is_empty(),
-        };
         let tunnel = self.shared.datagrams.tunnel(self.route.to);
-        carrier.choose(tunnel, is_stream_empty, self.shared.timeouts.stall)
+        carrier.choose(tunnel, || !overseer.progress().1, self.shared.timeouts.stall)
     }
 
     /// Whether the node with this key calls from the address that was dialled, if it has called.

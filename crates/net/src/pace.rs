@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// No rate falls below this, in bytes a second.
-const FLOOR: f64 = 16_000.0;
+pub(crate) const FLOOR: f64 = 16_000.0;
 /// Each clear round in a row adds this much more to the growth, up to a doubling.
 const ACCELERATION: f64 = 0.015;
 /// Added in each clear round as well, so that slow senders catch up with fast ones.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::report::QUEUED;
-use crate::pace::Pace;
+use crate::pace::{FLOOR, Pace};
 
 const NO_SPARES: Duration = Duration::from_millis(25);
 const NO_COPIES: Duration = Duration::from_millis(50);
@@ -159,7 +159,8 @@ impl Gauge {
             return;
         }
         self.strained_rounds += 1;
-        if self.strained_rounds >= ENDURED || self.pace.rate().is_some() {
+        // A stream that is below the lowest rate has nothing to give up.
+        if (self.strained_rounds >= ENDURED || self.pace.rate().is_some()) && sent > FLOOR {
             self.ceiling = if is_full { carried } else { self.ceiling };
             self.before_cuts.get_or_insert((carried, loss));
             self.pace.cut(carried, 0.9, now);

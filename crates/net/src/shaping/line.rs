@@ -80,17 +80,15 @@ impl<'a> DelayLine<'a> {
                     return Err(error);
                 }
                 window.add_permits(record.len());
+                valve.shaped.fetch_sub(record.len(), Relaxed);
             }
             Ok(())
         };
         Ok((line, carrier))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.window.available_permits() == WINDOW
-    }
-
     pub async fn push(&mut self, record: Vec<u8>) {
+        self.valve.shaped.fetch_add(record.len(), Relaxed);
         if let Ok(permit) = self.window.acquire_many(record.len() as u32).await {
             permit.forget();
         }
@@ -125,7 +123,6 @@ impl<'a> DelayLine<'a> {
                 conditions.necks.iter().flatten().map(|neck| PRESSURE * neck.bytes_a_second);
             let most = necks.reduce(f64::min).map(|it| it.min(*allowed / round_trip.as_secs_f64()));
             let Some(rate) = most.into_iter().chain(self.valve.limit()).reduce(f64::min) else {
-                self.valve.crossed.fetch_add(bytes as u64, Relaxed);
                 break;
             };
             if *next > now + bandwidth::LOOKAHEAD {
@@ -138,7 +135,6 @@ impl<'a> DelayLine<'a> {
                 Some(held) => {
                     (bytes, passed) = (bytes - packet, passed.max(now + held));
                     *allowed += packet as f64;
-                    self.valve.crossed.fetch_add(packet as u64, Relaxed);
                 }
                 None => passed = passed.max(now + round_trip),
             }

@@ -3,6 +3,7 @@
 mod access;
 mod acknowledgements;
 mod audit;
+mod bad_links;
 mod beside;
 mod booting;
 mod budgets;

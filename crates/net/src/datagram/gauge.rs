@@ -35,6 +35,9 @@ const WORTH_COPIES: Duration = Duration::from_millis(20);
 const OVERWHELMING: (f32, Duration) = (0.5, Duration::from_secs(2));
 /// The rate is judged in rounds of at least this long, and this many datagrams.
 const ROUND: (Duration, u64) = (Duration::from_millis(250), 16);
+/// The loss beyond the path's own that small writes bear, before any cut and after one. A greedy flow
+/// may keep a link dropping a tenth. If they overfill it themselves, their repeats soon make that more.
+const BORNE: (f32, f32) = (0.25, 0.08);
 /// The first cut comes after this many strained rounds, when all else has had time to give way.
 const ENDURED: u32 = 4;
 
@@ -139,7 +142,8 @@ impl Gauge {
         let loss = (round.lost as f32 / round.sent as f32).clamp(0.0, 1.0);
         let sent = round.bytes as f64 / length.as_secs_f64();
         let carried = sent * f64::from(1.0 - loss);
-        let is_dropping = loss > 1.5 * self.own_loss() + 0.08;
+        let borne = if self.pace.rate().is_some() { BORNE.1 } else { BORNE.0 };
+        let is_dropping = loss > 1.5 * self.own_loss() + borne;
         let is_full = round.queue >= QUEUED || self.is_overwhelmed(now);
         let (queue, limit, own_loss) = (round.queue, self.pace.rate(), self.own_loss());
         tracing::trace!(sent, loss, ?queue, limit, own_loss, "a round of datagrams ended");

@@ -169,6 +169,25 @@ fn loss_that_is_no_less_at_a_lower_rate_is_hidden_though_it_comes_with_a_queue()
 }
 
 #[test]
+fn small_writes_keep_their_rate_beside_a_flow_that_keeps_a_link_overflowing() {
+    let mut loss = lossy(12);
+    let link = move |now: Duration, bytes| match now.as_secs() {
+        ..15 => Some(Duration::ZERO),
+        _ => loss(now, bytes).and(Some(100 * MILLI)),
+    };
+    let outcome = run_one(writes(300.0, 600), 45 * MILLI, Box::new(link), lossy(0));
+    assert!(outcome.within(0.998) < 800 * MILLI, "{:?}", outcome.within(0.998));
+    assert!(outcome.within(0.85) < 150 * MILLI, "{:?}", outcome.within(0.85));
+}
+
+#[test]
+fn a_stream_a_little_over_a_links_rate_does_not_flood_it_with_repeats() {
+    let outcome = run_one(writes(250.0, 1200), 45 * MILLI, thin(250e3, 100 * MILLI), lossy(0));
+    let (sent, came) = (outcome.datagrams, outcome.times.len());
+    assert!(came > 5000 && sent < came * 5 / 4, "{came} of {sent} came");
+}
+
+#[test]
 fn a_short_lossy_path_sends_again_only_what_is_lost_even_of_long_frames() {
     for (rate, size, parts) in [(400.0, 900, 1.0), (10.0, 60_000, 50.0)] {
         let outcome = run_one(writes(rate, size), MILLI, lossy(30), lossy(30));

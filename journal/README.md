@@ -67,7 +67,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | Question | Entries |
 |---|---|
 | How do voters agree? | [Decrees](decrees.md) |
-| How will a claim get one winner? | [Linearizable tables](linearizable.md), which are unfinished |
+| How does a claim get one winner? | [Linearizable tables](linearizable.md) |
 | How do members come and go? | [Admission](admission.md), [Eviction](eviction.md), [Churn](churn.md) |
 | What if a disk was rolled back or cloned? | [Doubles](doubles.md), [Starting](starting.md) |
 

@@ -1,6 +1,6 @@
 # Linearizable tables
 
-**This is unfinished.** `expect_rows` works, and the protocol exists and is simulated by itself. No node runs it, and no interface offers such a table. [What remains](#what-remains) lists the steps.
+[The manual](../docs/using/linearizable.md) says what they do. This records why they are built so, and [what remains](#what-remains).
 
 ## The problem
 
@@ -30,6 +30,23 @@ These were decided while building it:
 - **A stopped acceptor declines,** and the leader then closes its own term. Otherwise a close that was given up would leave the term short of acceptors for good.
 - **A closer stops itself last,** so one voter that is cut off does not end a sound term. Two that lag together still can.
 - **A run's first plain write follows the last bundle on its disk.** So nothing need record which claims an earlier run acknowledged.
+
+These came with the real fleet state and store:
+
+- **Terms are the runs of one more member,** which has no node. So bundles are spread, fetched, sealed and closed by the code that was there. An origin without a member would have touched every user of `origins()`.
+- **Each bundle carries the prune point of the copy that it ran on.** That replaces a report from the term, and holds back pruning just as far as needed.
+- **`Forward` is batched, and may be repeated.** The leader remembers attempts. Sending once by TCP made one lost connection an unknown outcome for all that were on it.
+- **The leader's copy is a workspace, renewed every 100 ms,** on which it makes the effects of pending bundles again. A fork of the whole database would have to follow the log. Running claims on the writer and rolling them back would make plain writes wait.
+- **It asks the writer what a mixed write knew of deletes.** Opening the row versions for itself reads up to 48 MB.
+- **`data.db` keeps each `UNIQUE` as a plain index with a marker,** since a merge passes through duplicates. The leader and rehearsals switch it on in their private pages.
+- **Outcomes of keyed writes are rows of a visible table.** Snapshots, backups and audits then need nothing new.
+- **`meshrow lock` without `--wait` watches the holder until it renews.** Giving up at once would leave a dead holder's lock taken for good, if all its users run from cron. A shell that heads the command's process group kills that group when its pipe closes. A parent-death signal would reach only the first process.
+
+### Force
+
+Force once kept all that the survivors had accepted of a term. If a lost decree had already dropped that tail, force revived it, and so reversed answers such as `no_majority`. Seed 10855 showed this, and the check was widened to pass it. That was wrong, and the check is strict again.
+
+A term is now *broken* by a forced decree, or when half of its acceptors are gone. A broken term ends at the highest slot that any member has *applied*, and every member must be asked. A node answers no client from a term that it knows to be broken. A forced attempt also ignores an end of a term that only survivors have accepted. So force can lose claims, and cannot reverse an answer.
 
 ## What a claim costs
 
@@ -65,19 +82,13 @@ After a leader's crash, claims paused for 2.05 s at the median and 2.7 s at most
 What went wrong:
 
 - **A gap in an acceptor's file stopped the term for good.** The closer waited for every slot up to the highest. The simulated disk had synced out of order by mistake, but damage could do the same. The tail now ends at the first gap, which that seed passed before the disk was mended.
-- **Force can revive a tail that a lost decree had dropped.** If no survivor knows of the next term, the forced decree keeps all that they hold of the old one. So what a lost node said in that next term is void, even `no_majority`. The check took that for two winners, and now counts such answers as lost with their node. That is an [open fault](#an-open-fault-in-force).
 - **Two planted bugs were not caught, and were none.** Half of an even number of acceptors meets every majority, so half could close a term. And a reply's term always equals its request's, so the forwarder's second look at it matters only once the term's end is forgotten. A scripted test covers that case, and another the gap.
 
-### An open fault in force
+## The whole system under faults
 
-Seed 10855 failed, and `is_void` in the simulation's check was then widened. A second reader found that the check had been right, and that the new one is less strict.
+[The fault simulator](../testing/sim/src/world/claims.rs) runs claims on real engines, beside all its other faults and checks. Each claim takes a number from one counter, and changes a plain row. Its first run failed 96 of 100 seeds on pruning. The model host looked for tombstones only after decrees and reports, and a bundle can now free them too. The real writer looks after every batch.
 
-The design lets force *lose* an answer, if its node's disk is lost too. It does not let force *reverse* one, and `no_majority` promises that the write never takes effect. The check now passes both of these, if the answer came from a term that no survivor knows:
-
-- A write that got `no_majority` takes effect. This exemption does not even ask whether its node was lost.
-- A write takes effect with another result than its client was given. So a client that was told it had lost a claim can hold it.
-
-No user can meet this, since no node runs the protocol yet. Before one does, force must stop reviving such a tail, or the design must promise less. Then the check should excuse only answers that are absent from the final order.
+`meshrow-check run --claim-rate 100` records claims, counters, transfers and locks on real processes, over HTTP and PostgreSQL. The checker is `todc-utils`, which is small, has no dependencies, and has not had a release lately. `porcupine-rs` brings `criterion` and `paste` into every build, and Porcupine itself needs Go. The default storm leaves no majority for most of its length, so add `--faults 2` to see more changes of leader.
 
 ## `expect_rows`
 
@@ -87,20 +98,11 @@ The Rust client took any conflict for a refusal of its new key, and sent the wri
 
 ## What remains
 
-Nothing may reach an interface before step 6.
-
-1. **The fleet state.** Add `Decree::Term`, from `Handover`, and keep the term and its end in `DecreedSince6`. Take the term's id from the decree's digest.
-   - Every open origin today has a member and begins with a start. `check`, `is_ended`, `has_ended_origins`, `seal_at`, `exceeds` and `is_left_out_by` rely on that, as do many users of `origins()`. Give the term's origin no member, so that retiring the leader cannot close it.
-   - The decree closes the old term's origin at `end`. A node that holds more is closed out. `merged` must handle a side that lacks the decree.
-   - `has_causes_of` must wait for `end` and the tail's dependencies. The publisher applies the tail first. A tail can be nearly 3 MiB, which is more than `MAX_MIGRATION_ROWS_BYTES`, so shrink the window or split the vote.
-   - An unforced decree must not retire half of the acceptors.
-2. **Seals.** The term counts as one more member in `heard`, `settled_by_all` and `prunable`. So the leader's beat must carry a report of its private copy, and the first term must move `epoch`. Each rule alone, when taken out of the model, let a write arrive after its tombstone had gone.
-3. **The engine.** Implement `Ground` on the durable fleet state, encode `Message`, and turn a bundle into a `Txn`. `Forward` must go by TCP, and never be sent again. Pass `Participant::follows` to the `Author`.
-   - A dependency may be a late write of an ended run, which peers freeze until a running origin depends on it. A bundle that is only offered must thaw it, or the term stalls.
-   - The leader now runs a request once it holds the request's `after`. It should wait until most voters do, or one large write stalls all bundles.
-   - The leader's queue is bounded only by time. Refuse requests beyond some size.
-   - Force calls `Participant::stop` on every survivor, and then `Handover::keeping`.
-   - Move this simulation's checks into the fault simulator.
-4. **The disk.** Add the acceptor's file, and the leader's copy, which follows the log. Reopening the copy must replay pending bundles before it enforces `UNIQUE`. `data.db` keeps each `UNIQUE` as a plain index, since a merge passes through duplicates. The path by key checks no `UNIQUE`, so the leader must not take it on such a table.
-5. **Tables.** `consistency` and `UNIQUE` can be declared only with the table. The capture refuses local writes to it, which also guards undo, replay and migrations.
-6. **Clients.** Forward with the caller's grants, and add `level=linearizable`, keys that work on any node, and `meshrow lock`. Then record histories on real processes for a linearizability checker, and measure beside etcd.
+- **A second reader** should list the manual's promises, and check them under faults.
+- **The leader is the first voter that is up.** It should be near the clients, or at the centre of the voters.
+- **A large plain write just before a claim can stall all claims.** The leader runs a request once it holds the request's causes, and the acceptors must then get them. It should wait until most voters do.
+- **An undo's reservation does not wait for pending bundles,** so it can miss a mixed transaction's change to its rows. That change then merges as a concurrent write.
+- **Expiry** needs the leader to sweep. Until then such tables refuse deadlines and leases.
+- **`import`** makes batches of up to 1 MiB, so wide rows can exceed the leader's limit.
+- **History** keeps no bundles. Its list blames the gap on a former member, and an undo needs force once the log has dropped a later bundle.
+- **Power cuts** are tested only in the simulators.

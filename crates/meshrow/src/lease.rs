@@ -8,22 +8,17 @@ use anyhow::{Context, Result, anyhow};
 use meshrow_client::{Client, Code, Lease, Statement, WriteOptions};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::child;
+use crate::child::{self, LOST, STOPPING, signals};
 use crate::target::Target;
 use crate::terminal::remark;
 
-/// The status if the command had to be stopped. It is `EX_TEMPFAIL`, so a supervisor starts it again.
-const LOST: i32 = 75;
 /// The time between two checks, or two tries to register.
 const GAP: Duration = Duration::from_millis(500);
 /// How long a node that is starting is waited for, and a command that is told to stop.
 const PATIENCE: Duration = Duration::from_secs(30);
-const STOPPING: [Signal; 3] = [Signal::TERM, Signal::INT, Signal::QUIT];
-const PASSED_ON: [Signal; 3] = [Signal::HUP, Signal::USR1, Signal::USR2];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -213,17 +208,6 @@ async fn attend(child: &mut Child, signals: &mut mpsc::Receiver<Signal>) -> Resu
             },
         }
     }
-}
-
-fn signals() -> Result<mpsc::Receiver<Signal>> {
-    let (sender, receiver) = mpsc::channel(1);
-    for kind in STOPPING.into_iter().chain(PASSED_ON) {
-        let (mut caught, sender) = (signal(SignalKind::from_raw(kind.as_raw()))?, sender.clone());
-        tokio::spawn(async move {
-            while caught.recv().await.is_some() && sender.send(kind).await.is_ok() {}
-        });
-    }
-    Ok(receiver)
 }
 
 /// A command that has been waited for has no id, so no other process can get the signal.

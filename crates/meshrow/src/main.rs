@@ -16,6 +16,7 @@ mod follow;
 mod history;
 mod import;
 mod lease;
+mod lock;
 mod member;
 mod node;
 mod output;
@@ -66,6 +67,8 @@ enum Command {
     Wait(wait::Args),
     /// Keep rows in the fleet only while a command runs
     Lease(lease::Args),
+    /// Run a command while holding a lock that no other in the fleet holds
+    Lock(lock::Args),
     /// List recent transactions: who changed what, and when
     History(history::Args),
     /// Take a transaction back, and keep what others have written since
@@ -114,6 +117,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Key => Ok(terminal::say(meshrow_client::new_key())?),
         Command::Wait(args) => wait::run(args),
         Command::Lease(args) => lease::run(args),
+        Command::Lock(args) => lock::run(args),
         Command::History(args) => history::run(args),
         Command::Undo(args) => undo::run(args),
         Command::Changes(args) => terminal::while_read(changes::run(args)),

@@ -60,6 +60,33 @@ fn a_round_of_faults_breaks_no_promise() {
     assert!(report.passed(), "{report}");
 }
 
+#[test]
+fn claims_stay_linearizable_through_a_round_of_faults() {
+    let (dir, fleet) = fleet();
+    let schedule = Schedule {
+        duration: 0,
+        faults: 3,
+        passing: vec![Passing::FleetRestart, Passing::Split, Passing::Pause],
+        lasting: vec![Lasting::RolledBackDisk],
+        gap: 0,
+        staged: Vec::new(),
+        skip_pruning: false,
+    };
+    let (seed, out) = (Some(meshrow_seeds::seed(0)), dir.path().join("history.jsonl"));
+    let load = Load {
+        rate: 30.0,
+        read_rate: 20.0,
+        large_rows: 0,
+        claim_rate: 60.0,
+        seed,
+        ..Load::default()
+    };
+    nemesis::run(&fleet, &schedule, load, &out).unwrap();
+    let model = Model::new(history::read(&out).unwrap(), &Outside::default()).unwrap();
+    let report = check::check(&model, &[Promise::Linearizable]);
+    assert!(report.passed(), "{report}");
+}
+
 fn delete_behind_a_nodes_back(retire: bool, cut_off: bool) {
     let (_dir, fleet) = fleet();
     Deleted { rows: 5000, retire, cut_off, hold: 5 }.run(&fleet).unwrap();

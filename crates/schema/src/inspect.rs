@@ -54,7 +54,7 @@ pub(crate) fn refresh_statements(conn: &Connection, catalog: &mut Catalog) -> Re
         if row.get(0)? {
             catalog.views.push(View { name, sql });
         } else {
-            let sql = crate::linearizable::declared(crate::computed::resumed(&sql).unwrap_or(sql));
+            let sql = crate::declared_index(crate::computed::resumed(&sql).unwrap_or(sql));
             catalog.indexes.push(Index { name, table, sql });
         }
     }

@@ -37,7 +37,7 @@ pub(crate) fn stored(sql: &str) -> Option<String> {
 }
 
 /// The statement that declared an index of a node's file.
-pub(crate) fn declared(sql: String) -> String {
+pub fn declared_index(sql: String) -> String {
     let unique = |rest: &str| {
         let (name, rest) = rest.split_at(tokens(rest).find(|it| it.is("ON"))?.offset);
         Some(format!("{UNIQUE}{}{rest}", name.strip_suffix(MARK)?))

@@ -111,7 +111,13 @@ pub(crate) fn stored(statement: Tokens) -> Result<Option<String>, Error> {
                 [only] if only.is_name() => marks.push((EXPIRES, column(only.unquoted())?)),
                 _ => refuse!("ttl_expiration_expression must be the name of a column"),
             },
-            _ => refuse!("there is no table option {name:.80}. There is ttl_expiration_expression"),
+            "consistency" => match value.unquoted().to_ascii_lowercase().as_str() {
+                "linearizable" => marks.push((LINEARIZABLE, "1".into())),
+                _ => refuse!("consistency must be 'linearizable'. Leave it out for a plain table"),
+            },
+            _ => refuse!(
+                "there is no table option {name:.80}. There are consistency and ttl_expiration_expression"
+            ),
         }
     }
     if marks.is_empty() {
@@ -129,10 +135,10 @@ pub(crate) fn check_stored(table: &Table) -> Result<(), Error> {
     for name in ALL {
         let mut named = checks.iter().filter(|it| it.name == name);
         let Some(check) = named.next() else { continue };
-        if !is_mark(check) || name == LINEARIZABLE {
+        if !is_mark(check) {
             refuse!("the constraint name {name} is reserved. Choose another");
         } else if named.next().is_some() {
-            refuse!("a table can have only one lease and one deadline");
+            refuse!("a table can have each option, and a lease, only once");
         }
     }
     if table.is_linearizable() && table.lease_column().or(table.deadline_column()).is_some() {

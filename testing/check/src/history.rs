@@ -56,6 +56,7 @@ pub enum Event {
     Status(Status),
     Crowding(Crowding),
     Fault(Fault),
+    Claim(Claim),
     Swept(Swept),
     Undone(Undone),
     Settle(Settle),
@@ -93,6 +94,62 @@ impl Failure {
     pub fn may_have_committed(&self) -> bool {
         matches!(self.code(), "no_reply" | "malformed" | "unconfirmed" | "unknown_outcome")
     }
+}
+
+/// The row of a group that is its counter. Those before it are names, accounts and locks all at once.
+pub const COUNTER: u8 = 3;
+/// A row's number in its group, its value, and its unique value.
+pub type ClaimedRow = (u8, i64, Option<u8>);
+
+/// A request to a linearizable table, with all its tries under one key.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Claim {
+    pub group: u32,
+    pub ask: Ask,
+    pub sent: Time,
+    pub done: Time,
+    pub postgres: bool,
+    pub reply: Result<Answer, Failure>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ask {
+    Claim {
+        row: u8,
+        value: i64,
+        unique: u8,
+    },
+    Release {
+        row: u8,
+    },
+    /// Adds one to the counter, and a row to a plain table.
+    Count,
+    /// No value may fall below 0.
+    Transfer {
+        from: u8,
+        to: u8,
+        amount: i64,
+    },
+    /// A lock is free while its value is even.
+    TakeIfEven {
+        row: u8,
+        value: i64,
+    },
+    Read,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    Returned(Vec<i64>),
+    /// By a constraint.
+    Refused,
+    /// `tally` counts the group's rows in the plain table.
+    Rows {
+        tally: i64,
+        rows: Vec<ClaimedRow>,
+    },
 }
 
 /// What a transaction asks of its contested row.

@@ -1,4 +1,4 @@
-//! Checks Meshrow's eleven promises from outside, knowing only the manual.
+//! Checks Meshrow's promises from outside, knowing only the manual.
 //!
 //! [`record`] drives clients and writes a [`history`]. [`nemesis`] breaks a stand-in fleet meanwhile.
 //! [`check`] judges the history afterwards, and needs no fleet. A [`scenario`] is a set piece of its own.

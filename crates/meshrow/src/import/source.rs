@@ -109,13 +109,17 @@ impl Source {
             if !only.is_empty() && !only.iter().any(|name| name.eq_ignore_ascii_case(&table)) {
                 continue;
             }
+            // It comes with the first linearizable table, and its rows are of no use in another fleet.
+            if table == meshrow_schema::OUTCOMES {
+                continue;
+            }
             if is_bookkeeping {
                 left_out.extend((kind == "table").then_some(table));
                 continue;
             }
             // A node may not have built an index yet.
             let sql = meshrow_schema::computed::resumed(&sql).unwrap_or(sql);
-            let sql = meshrow_schema::without_guards(&sql);
+            let sql = meshrow_schema::without_guards(&meshrow_schema::declared_index(sql));
             // A view's results may be named by their text.
             let sql = if kind == "view" { sql } else { with_plain_numbers(&sql) };
             if kind == "table" && is_of_leases(&table, &sql) {

@@ -36,6 +36,7 @@ mod large;
 mod leases;
 mod leaving;
 mod limits;
+mod linearizable;
 mod live;
 mod liveness;
 mod manual;

@@ -16,6 +16,7 @@ mod dump_cases;
 mod dumps;
 mod exact;
 mod indexes;
+mod linearizable;
 mod lookups;
 mod meanings;
 mod migrations;

@@ -5,6 +5,7 @@
 
 mod converges;
 mod forward;
+mod linearizable;
 mod local;
 mod no_stale_answers;
 mod one_schema;
@@ -33,6 +34,7 @@ pub enum Promise {
     OneSchema,
     Local,
     NoStaleAnswers,
+    Linearizable,
 }
 
 impl Promise {
@@ -60,6 +62,7 @@ impl Promise {
             Promise::OneSchema => one_schema::check,
             Promise::Local => local::check,
             Promise::NoStaleAnswers => no_stale_answers::check,
+            Promise::Linearizable => linearizable::check,
         };
         check(model, &mut finding);
         finding
@@ -69,10 +72,13 @@ impl Promise {
 /// The promises that a run must put to the test unless it says otherwise: all of them under the nemesis,
 /// and those that need no fault when somebody else makes the faults.
 pub fn required_by_default(model: &Model) -> Vec<Promise> {
-    match model.sees_faults {
+    let mut required = match model.sees_faults {
         true => Promise::all().to_vec(),
         false => vec![Promise::Whole, Promise::Ordered, Promise::Converges, Promise::SameWinner],
-    }
+    };
+    required.retain(|it| *it != Promise::Linearizable);
+    required.extend((!model.claims.is_empty()).then_some(Promise::Linearizable));
+    required
 }
 
 pub fn check(model: &Model, required: &[Promise]) -> Report {

@@ -46,6 +46,7 @@ pub struct Model {
     answers: HashMap<Id, (NodeId, usize)>,
     /// Where in `boundaries` those that have a token are.
     steps: HashMap<Id, usize>,
+    pub claims: Vec<crate::history::Claim>,
     pub swept: Vec<Swept>,
     pub undone: Vec<Undone>,
     pub settles: Vec<Settle>,
@@ -100,6 +101,7 @@ impl Model {
                 Event::Wait(wait) => model.waits.push(wait),
                 Event::Staleness(staleness) => model.stalenesses.push(staleness),
                 Event::Crowding(second) => model.crowding.push(second),
+                Event::Claim(claim) => model.claims.push(claim),
                 Event::Swept(swept) => model.swept.push(swept),
                 Event::Undone(undone) => model.undone.push(undone),
                 Event::Settle(settle) => model.settles.push(settle),

@@ -1,5 +1,6 @@
 //! Drives clients against every node, and writes down all that they send and get back.
 
+mod claimer;
 mod crowding;
 pub(crate) mod migrator;
 mod postgres;
@@ -61,6 +62,9 @@ pub struct Load {
     /// Schema changes a second; 0 for none
     #[arg(long, default_value_t = 0.5)]
     pub schema_rate: f64,
+    /// Requests a second to a linearizable table; 0 for no such table
+    #[arg(long, default_value_t = 0.0)]
+    pub claim_rate: f64,
 }
 
 impl Default for Load {
@@ -73,6 +77,7 @@ impl Default for Load {
             more_tokens: 1,
             large_rows: 20_000,
             schema_rate: 0.5,
+            claim_rate: 0.0,
         }
     }
 }
@@ -174,15 +179,22 @@ impl Recorder {
         if recorder.load.schema_rate > 0.0 {
             (0..2).for_each(|client| recorder.spawn(migrator::run(recorder.clone(), client)));
         }
+        if recorder.load.claim_rate > 0.0 {
+            claimer::start(&recorder);
+        }
         Ok(recorder)
     }
 
     async fn create_tables(&self, targets: &[Target]) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(90);
         let schema = json!(self.workload.schema());
-        while let Err(failure) =
-            self.http.post(&targets[0].url, "/v1/migrations", &schema, None).await
-        {
+        let create = async |url| {
+            if self.load.claim_rate > 0.0 {
+                claimer::create_tables(self, url).await?;
+            }
+            self.http.post(url, "/v1/migrations", &schema, None).await
+        };
+        while let Err(failure) = create(&targets[0].url).await {
             if Instant::now() > deadline {
                 bail!("{} did not create the tables: {failure:?}", targets[0].name);
             }
@@ -274,6 +286,9 @@ impl Recorder {
     pub async fn finish(&self, nodes: &[Arc<Node>]) -> Result<()> {
         let paused = self.gate.write().await;
         settle::run(self, nodes, true).await;
+        if self.load.claim_rate > 0.0 {
+            claimer::read_all(self, nodes).await;
+        }
         self.stopping.store(true, Relaxed);
         drop(paused);
         let tasks = std::mem::take(&mut *self.tasks.lock().unwrap());

@@ -77,6 +77,23 @@ impl Drop for Session {
     }
 }
 
+pub struct Block<'a> {
+    client: &'a Client,
+    committing: &'a mut bool,
+}
+
+impl Block<'_> {
+    /// Gives the first cell, if there is a row.
+    pub async fn run(&self, sql: &str) -> Result<Option<String>, Error> {
+        Ok(first_cell(self.client, sql).await?.ok())
+    }
+
+    pub async fn commit(&mut self, sql: &str) -> Result<Option<String>, Error> {
+        *self.committing = true;
+        self.run(sql).await
+    }
+}
+
 impl Postgres {
     /// The first cell of a query's first row.
     pub async fn cell(&mut self, url: &str, sql: &str, via: Via) -> Result<String, Failure> {
@@ -119,6 +136,25 @@ impl Postgres {
             session.client.batch_execute("COMMIT").await
         };
         let reply = timeout(PATIENCE, block).await;
+        self.outcome(reply)
+    }
+
+    /// Gives `work` a session, which ends with it unless it succeeds.
+    pub async fn transact<T>(
+        &mut self,
+        url: &str,
+        work: impl AsyncFnOnce(&mut Block) -> Result<T, Error>,
+    ) -> Result<T, Failure> {
+        self.committing = false;
+        let run = async {
+            let session = self.session(url).await?;
+            let done =
+                work(&mut Block { client: &session.client, committing: &mut self.committing })
+                    .await?;
+            self.session = Some(session);
+            Ok(done)
+        };
+        let reply = timeout(PATIENCE, run).await;
         self.outcome(reply)
     }
 

@@ -1,0 +1,62 @@
+//! Linearizable tables through the port.
+
+use super::*;
+
+const USERS: &str = "CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE DEFAULT 'none'::text, \
+                     n int NOT NULL DEFAULT 0) WITH (consistency = 'linearizable')";
+
+/// Clients of two nodes, once a leader has taken the first row.
+async fn start() -> (Cluster, Client, Client) {
+    let (cluster, a) = Cluster::start(3).await;
+    let b = cluster.connect("n1").await;
+    a.batch_execute(USERS).await.unwrap();
+    catch_up(&b, &a).await;
+    let first = "INSERT INTO users VALUES (1, 'a') ON CONFLICT DO NOTHING";
+    while let Err(error) = b.batch_execute(first).await {
+        assert!(matches!(&*state::<()>(Err(error)), "57000" | "40003"));
+    }
+    (cluster, a, b)
+}
+
+#[tokio::test]
+async fn a_unique_column_holds_across_nodes_in_and_out_of_blocks() {
+    let (_cluster, a, b) = start().await;
+    assert_eq!(state(a.execute("INSERT INTO users VALUES ($1, 'a')", &[&2]).await), "23505");
+    send(&a, "BEGIN; INSERT INTO users VALUES (2, 'b'); SAVEPOINT s").await;
+    assert_eq!(state(a.batch_execute("INSERT INTO users VALUES (3, 'b')").await), "23505");
+    send(&a, "ROLLBACK TO s; UPDATE accounts SET balance = 1").await;
+    send(&b, "INSERT INTO users VALUES (4, 'b')").await;
+    assert!(matches!(&*state(a.batch_execute("COMMIT").await), "23505" | "40001"));
+    assert_eq!(text(&a, "SELECT total FROM total").await, "200");
+
+    let upsert = "INSERT INTO users VALUES (9, $1) ON CONFLICT (email) DO UPDATE SET n = users.n + 1 RETURNING n";
+    for (client, n) in [(&a, 1), (&b, 2), (&a, 3)] {
+        assert_eq!(client.query_one(upsert, &[&"b"]).await.unwrap().get::<_, i32>(0), n);
+    }
+    send(&b, "SET meshrow.level = linearizable").await;
+    assert_eq!(text(&b, "SELECT id, n FROM users ORDER BY id").await, "1|0,4|3");
+    let index = "SELECT indexdef FROM pg_indexes WHERE indexname = 'users_email_key'";
+    assert!(text(&b, index).await.starts_with("CREATE UNIQUE INDEX"));
+}
+
+#[tokio::test]
+async fn of_two_blocks_that_read_a_row_and_write_it_only_one_commits() {
+    let (_cluster, a, b) = start().await;
+    for client in [&a, &b] {
+        send(
+            client,
+            "BEGIN; SELECT n FROM users WHERE id = 1; UPDATE users SET n = 1 WHERE id = 1",
+        )
+        .await;
+    }
+    send(&a, "COMMIT").await;
+    assert_eq!(state(b.batch_execute("COMMIT").await), "40001");
+}
+
+#[tokio::test]
+async fn a_schema_change_cannot_write_such_a_table() {
+    let (_cluster, a, _b) = start().await;
+    let both = "BEGIN; ALTER TABLE users ADD note text; UPDATE users SET note = 'x'; COMMIT";
+    let error = a.batch_execute(both).await.unwrap_err();
+    assert!(error.as_db_error().unwrap().message().contains("is linearizable"), "{error:?}");
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -161,7 +161,7 @@ impl Disk {
 
     /// This member's answer to a reservation whose marker it holds, unless it must wait for a vote.
     pub fn answer_reservation(&self, member: MemberId) -> Option<Answer> {
-        let schema_number = self.with_fleet_state(FleetState::schema_number);
+        let schema_number = self.schema_number();
         let is_fenced = self.shared.queue.lock().fences.hold_writes(schema_number);
         (!is_fenced).then(|| self.with_fleet_state(|it| Answer::of(it, member)))
     }
@@ -198,7 +198,7 @@ impl Disk {
 
     /// For how long a fence has held writes for a vote that is not going well.
     pub fn fenced_for(&self) -> Duration {
-        let schema_number = self.with_fleet_state(FleetState::schema_number);
+        let schema_number = self.schema_number();
         let since = self.shared.queue.lock().fences.stalled_since(schema_number);
         since.map_or(Duration::ZERO, |since| crate::writer::queue::now().saturating_sub(since))
     }
@@ -256,6 +256,11 @@ impl Disk {
     /// has failed.
     pub fn read_token(&self, since: Reading) -> Result<Option<Arc<str>>, ApiError> {
         self.shared.shown.token(since)
+    }
+
+    /// That of what is committed.
+    pub fn schema_number(&self) -> u64 {
+        self.shared.schema_number.load(SeqCst)
     }
 
     /// Looks at the fleet state of what is committed. The writer waits meanwhile, so be brief.

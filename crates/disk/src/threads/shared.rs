@@ -1,6 +1,7 @@
 //! What the writer shares with other threads.
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::sync::{Arc, Weak};
@@ -48,6 +49,9 @@ pub struct Shared {
     pub wants_evaluations: AtomicBool,
     pub undecided: Undecided,
     pub committed: Mutex<Committed>,
+    /// Two facts of that which every write needs, and for which none should wait on the lock.
+    pub schema_number: AtomicU64,
+    has_format_6: AtomicBool,
     /// Signalled when that changes.
     pub advanced: Notify,
     /// It is ahead of `committed` during a commit.
@@ -110,6 +114,8 @@ impl Shared {
             wants_evaluations: AtomicBool::new(false),
             undecided: Undecided::default(),
             committed: Mutex::default(),
+            schema_number: AtomicU64::new(0),
+            has_format_6: AtomicBool::new(false),
             shown: Shown::default(),
             stats: Mutex::default(),
             busy_since: Mutex::default(),
@@ -167,8 +173,7 @@ impl Shared {
     /// What history keeps of a request. Call it before the request runs.
     pub fn source_of(&self, request: &Request) -> Source {
         let held = self.history.held(|| Held::of(&self.committed.lock().fleet_state));
-        let has_format_6 = self.committed.lock().fleet_state.has_format_6();
-        let role = if has_format_6 { Role::Write } else { Role::Early };
+        let role = if self.has_format_6.load(SeqCst) { Role::Write } else { Role::Early };
         Source { client: request.caller().name().into(), held, role, undoes: None }
     }
 
@@ -243,6 +248,8 @@ impl Shared {
     pub fn advance(&self, change: impl FnOnce(&mut FleetState)) {
         let Committed { fleet_state, waiters, .. } = &mut *self.committed.lock();
         change(fleet_state);
+        self.schema_number.store(fleet_state.schema_number(), SeqCst);
+        self.has_format_6.store(fleet_state.has_format_6(), SeqCst);
         self.advanced.notify_waiters();
         let done =
             waiters.extract_if(.., |(token, tx)| tx.is_closed() || token.is_held_by(fleet_state));

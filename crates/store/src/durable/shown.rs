@@ -13,8 +13,13 @@ use super::wal::{FRAME_HEADER, Wal};
 use crate::integrity::checksums::{Shown, checksum};
 use crate::integrity::seal;
 
-/// The pages that each reader keeps. Any page has one place among them.
-const PLACES: usize = 256;
+/// The pages that each reader keeps. Any page has one place among those of its kind. Leaves are seldom read
+/// again, and would push out the inner pages.
+const INNER_PLACES: usize = 512;
+const LEAF_PLACES: usize = 32;
+const PLACES: usize = INNER_PLACES + LEAF_PLACES;
+/// The first byte of an inner page of an index, and of a table.
+const INNER_KINDS: [u8; 2] = [2, 5];
 
 /// One thread's view of one commit. A read that is overtaken, or meets damage, fails with
 /// [`io::ErrorKind::Interrupted`].
@@ -69,11 +74,19 @@ impl Pages for ShownPages {
     }
 
     fn read(&mut self, page: u32) -> Result<&[u8]> {
-        let place = (page.wrapping_mul(0x9e37_79b9) >> (32 - PLACES.ilog2())) as usize;
+        let hash = (page.wrapping_mul(0x9e37_79b9) >> 16) as usize;
+        let (inner, leaf, size) =
+            (hash % INNER_PLACES, INNER_PLACES + hash % LEAF_PLACES, self.page_size);
+        let mut place =
+            if self.kept.get(inner).is_some_and(|it| it.0 == page) { inner } else { leaf };
         let is_kept =
             self.shown.is_some_and(|it| page > 0 && self.kept[place] == (page, it.commit));
         if !is_kept && self.fetch(page, place).is_none() {
             return Err(io::Error::from(io::ErrorKind::Interrupted).into());
+        }
+        if place == leaf && INNER_KINDS.contains(&self.bytes[leaf * size]) {
+            self.bytes.copy_within(leaf * size..(leaf + 1) * size, inner * size);
+            (self.kept[inner], place) = (self.kept[leaf], inner);
         }
         Ok(&self.bytes[place * self.page_size..][..self.page_size])
     }

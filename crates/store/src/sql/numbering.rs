@@ -17,13 +17,13 @@ pub(crate) fn renumbered(statement: &Statement) -> Result<Option<Statement>, Api
     let Statement { sql, params, .. } = statement;
     let is_named = matches!(params, Params::Named(_));
     // Values by name are found by each parameter's text, but `?1` has none if it follows a name.
-    let is_doubtful = |sign: u8| if is_named { sign == b'?' } else { b"$:@".contains(&sign) };
-    let starts_number = |pair: &[u8]| is_doubtful(pair[0]) && pair[1].is_ascii_digit();
-    if params.is_empty() || !sql.as_bytes().windows(2).any(starts_number) {
+    let ([a, b, c], bytes) = (if is_named { [b'?'; 3] } else { *b"$:@" }, sql.as_bytes());
+    let starts_number = |at: usize| bytes.get(at + 1).is_some_and(u8::is_ascii_digit);
+    if params.is_empty() || !memchr::memchr3_iter(a, b, c, bytes).any(starts_number) {
         return Ok(None);
     }
     let parameters = || tokens(sql).filter(|it| it.kind == Kind::Parameter);
-    if !parameters().any(|it| is_doubtful(it.text.as_bytes()[0]) && digits(&it).is_some()) {
+    if !parameters().any(|it| [a, b, c].contains(&it.text.as_bytes()[0]) && digits(&it).is_some()) {
         return Ok(None);
     }
     // In SQLite's order it keeps its text, which may name a column of the result.

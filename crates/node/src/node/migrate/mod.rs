@@ -17,7 +17,6 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code, MigrationReply, StatementResult, WriteReply};
 use meshrow_core::consensus::Refusal;
 use meshrow_core::control::{Decree, Migration, MigrationKey, MigrationRows};
-use meshrow_core::fleet_state::FleetState;
 use meshrow_disk::{Draft, Stats, migration_key};
 use meshrow_schema::lexer::tokens;
 use meshrow_schema::{Catalog, Change};
@@ -74,7 +73,7 @@ impl Node {
 
     /// A number that changes whenever the schema has.
     pub fn schema_number(&self) -> u64 {
-        self.0.disk.with_fleet_state(FleetState::schema_number)
+        self.0.disk.schema_number()
     }
 
     /// Applies DDL statements as one change, on this node before it returns. With `if_version` it

@@ -27,7 +27,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not take writes. Its /v1/health gives the reason."
       - alert: MeshrowStale
-        expr: meshrow_stale_seconds > 10 and meshrow_ready == 1
+        expr: >-
+          meshrow_stale_seconds > 10 and meshrow_ready == 1
+          unless meshrow_stale_seconds <= meshrow_follower_delay_seconds + 10
+          unless meshrow_follower_paused == 1
         for: 1m
         labels: { severity: page }
         annotations:
@@ -70,6 +73,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} refuses a table whose rows differ from its peers'. See its status, and choose a side."
+      - alert: MeshrowFollowerPaused
+        expr: meshrow_follower_paused == 1
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is paused, and answers with old rows. `meshrow follow resume` ends that."
       - alert: MeshrowWarning
         expr: count by (job) (meshrow_warnings > meshrow_old_disk_warnings) > 0
         for: 5m

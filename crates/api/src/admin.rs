@@ -146,7 +146,7 @@ impl Status {
     }
 }
 
-/// What a follower says of itself. The counts are since it started.
+/// What a follower says of itself. Only `setbacks` counts on through a restart.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Following {
@@ -159,6 +159,21 @@ pub struct Following {
     pub comparisons: u64,
     /// How often it has gone back to rows that lack a write which it had shown.
     pub setbacks: u64,
+}
+
+impl Following {
+    /// What it is doing, as the end of a sentence that begins with "It".
+    pub fn activity(&self) -> String {
+        let delay = match self.delay_seconds.ceil() as u64 {
+            0 => String::new(),
+            seconds => format!(", with a delay of {}", crate::words::span(seconds)),
+        };
+        match &self.upstream {
+            _ if self.paused => "is paused".into(),
+            Some(url) => format!("follows {url}{delay}"),
+            None => "reaches no upstream that it may follow".into(),
+        }
+    }
 }
 
 /// A node's part in carrying its region's writes. It moves to another node every 15 minutes.

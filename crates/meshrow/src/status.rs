@@ -59,6 +59,7 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
         Some(Relay::Spare) => "a spare relay of its region",
         None => "no",
     };
+    let stale = status.stale_seconds.map_or("unknown".into(), |it| format!("{it:.1} s at most"));
     let mut lines = vec![
         ("node", format!("{name}{place}, version {version}, pid {}, up {uptime}", status.pid)),
         ("state", format!("{}{reason}", status.state.name())),
@@ -76,7 +77,7 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
         ("regions", format!("{}{}", status.regions.len(), names("; short of nodes:", &troubled))),
         ("relay", relay.into()),
         ("lag", lag),
-        ("stale", status.stale_seconds.map_or("unknown".into(), |it| format!("{it:.1} s at most"))),
+        ("stale", stale.clone()),
         ("backlog", count(status.backlog, "transaction")),
         ("markers", format!("{}, {pruned}{held_by}", status.markers)),
         ("traffic", format!("{received} in, {sent} out, {} rows applied", counters.rows_applied)),
@@ -85,6 +86,20 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
     lines.extend(
         status.leader.iter().map(|it| ("leader", format!("{it}, for linearizable tables"))),
     );
+    if let Some(following) = &status.following {
+        let of_all = ["node", "state", "database", "memory"];
+        lines.retain(|(label, _)| of_all.contains(label));
+        let (received, compared) =
+            (size(following.bytes_in), count(following.comparisons, "comparison"));
+        lines.extend([
+            ("follower", format!("of fleet {}; it {}", status.fleet, following.activity())),
+            ("stale", stale),
+            ("traffic", format!("{received} in, {compared}")),
+        ]);
+    }
+    if status.followers > 0 {
+        lines.push(("followers", status.followers.to_string()));
+    }
     lines.extend(status.snapshot.iter().map(|it| ("snapshot", it.progress.clone())));
     lines.extend(status.warnings.iter().map(|it| ("warning", it.clone())));
     if status.lost_inserts > 0 {

@@ -28,6 +28,7 @@ fn a_round_of_faults_breaks_no_promise() {
         faults: 3,
         passing: vec![Passing::RebootAlone, Passing::Split, Passing::Large],
         lasting: vec![Lasting::DestroyAfterStrict],
+        of_followers: Vec::new(),
         gap: 0,
         staged: Vec::new(),
         skip_pruning: false,
@@ -68,6 +69,7 @@ fn claims_stay_linearizable_through_a_round_of_faults() {
         faults: 3,
         passing: vec![Passing::FleetRestart, Passing::Split, Passing::Pause],
         lasting: vec![Lasting::RolledBackDisk],
+        of_followers: Vec::new(),
         gap: 0,
         staged: Vec::new(),
         skip_pruning: false,
@@ -85,6 +87,32 @@ fn claims_stay_linearizable_through_a_round_of_faults() {
     let model = Model::new(history::read(&out).unwrap(), &Outside::default()).unwrap();
     let report = check::check(&model, &[Promise::Linearizable]);
     assert!(report.passed(), "{report}");
+}
+
+#[test]
+fn followers_keep_the_promises_through_faults_of_their_own() {
+    let dir = TempDir::new().unwrap();
+    let mut options = Options::new(env!("CARGO_BIN_EXE_meshrow"), dir.path()).size(3, 1);
+    options.followers = Some(4);
+    options.node_args = vec!["--replaced-grace-seconds=10".into()];
+    let fleet = Fleet::up(options).unwrap();
+    let schedule = Schedule {
+        duration: 0,
+        faults: 6,
+        passing: vec![Passing::Split, Passing::Kill],
+        lasting: vec![Lasting::Wipe],
+        of_followers: Vec::new(),
+        gap: 0,
+        staged: Vec::new(),
+        skip_pruning: false,
+    };
+    let seed = Some(meshrow_seeds::seed(0));
+    let load = Load { rate: 60.0, read_rate: 80.0, schema_rate: 0.3, seed, ..Load::default() };
+    let out = dir.path().join("history.jsonl");
+    nemesis::run(&fleet, &schedule, load, &out).unwrap();
+    let model = Model::new(history::read(&out).unwrap(), &Outside::default()).unwrap();
+    let report = check::check(&model, &[Promise::Whole, Promise::Ordered, Promise::Converges]);
+    assert!(report.passed() && report.to_string().contains("followers/whole"), "{report}");
 }
 
 fn delete_behind_a_nodes_back(retire: bool, cut_off: bool) {

@@ -25,6 +25,8 @@ pub type Time = u64;
 pub const SECOND: Time = 1_000_000;
 /// A node's position among the history's `node` events.
 pub type NodeId = usize;
+/// A follower's id is this plus its position among the `follower` events.
+pub const FIRST_FOLLOWER: NodeId = 1 << 20;
 /// Numbers a transaction, a schema change, or an answer whose token others use. Never 0, and rising within a stream.
 pub type Id = u32;
 /// A row of the contested table: its key and the transactions that wrote its two cells.
@@ -45,6 +47,10 @@ pub enum Event {
         url: String,
         #[serde(default)]
         region: Option<String>,
+    },
+    Follower {
+        name: String,
+        url: String,
     },
     Write(Write),
     Read(Read),
@@ -394,6 +400,15 @@ pub struct Status {
     /// How many of those are not among the recorded nodes.
     pub unseen_voters: usize,
     pub counters: Counters,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub following: Option<Following>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Following {
+    pub upstream: Option<String>,
+    pub setbacks: u64,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -429,6 +444,10 @@ pub enum FaultKind {
     ReturnedDisk,
     Retire,
     Join,
+    /// A follower that was stopped has lost its mark.
+    Boot,
+    /// A follower was told to pause.
+    Hold,
     // These only name what the faults around them add up to.
     OverlappingCuts,
     DestroyAfterStrict,

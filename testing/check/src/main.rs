@@ -91,6 +91,9 @@ struct NewFleet {
     dir: PathBuf,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(4..))]
     nodes: u16,
+    /// Followers besides those. With more of them than nodes, some follow other followers
+    #[arg(long, default_value_t = 0)]
+    followers: usize,
     /// [default: one for every two nodes, up to 10]
     #[arg(long)]
     regions: Option<usize>,
@@ -109,6 +112,7 @@ impl NewFleet {
             .size(nodes, self.regions.unwrap_or(nodes.div_ceil(2).min(10)));
         // The checks wait for markers to go after a disk was replaced.
         options.node_args = vec![format!("--replaced-grace-seconds={}", nemesis::GRACE.as_secs())];
+        options.followers = Some(self.followers);
         options.notify = |line| eprintln!("{line}");
         Fleet::up(options)
     }

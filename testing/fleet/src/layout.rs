@@ -11,6 +11,8 @@ use crate::{
 
 const VERSION: u32 = 1;
 const MAX_NODES: usize = 2000;
+/// The members that a follower may follow.
+const UPSTREAMS: usize = 3;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -47,7 +49,13 @@ impl Layout {
             unlabelled: false,
             seats: Vec::new(),
         });
-        let (had, regions) = (layout.seats.len(), layout.regions);
+        let (had, regions) = (layout.members().len(), layout.regions);
+        let had_followers = layout.followers().len();
+        let followers = options.followers.unwrap_or(had_followers);
+        ensure!(
+            followers >= had_followers,
+            "{dir} holds a fleet with --followers {had_followers}, which can only gain more"
+        );
         let nodes = options.nodes.unwrap_or(if had > 0 { had } else { DEFAULT_NODES.max(regions) });
         if nodes < had || options.regions.is_some_and(|count| count != regions) {
             bail!(
@@ -58,12 +66,17 @@ impl Layout {
         layout.first_port = options.port.unwrap_or(layout.first_port);
         layout.unlabelled |= options.unlabelled;
         let mut claims = Vec::new();
-        for index in 0..had {
-            let claim = layout.claim(index)?;
+        for index in 0..layout.seats.len() {
+            let claim = layout.claim(index, &layout.seats[index].name)?;
             layout.seats[index].port = claim.first;
             claims.push(claim);
         }
         claims.extend(layout.grow(files, nodes - had, None)?);
+        for number in had_followers..followers {
+            let members = layout.members();
+            let region = layout.seats[members[number % members.len()]].region.clone();
+            claims.push(layout.seat(files, format!("f{number}"), region)?);
+        }
         Ok((layout, claims))
     }
 
@@ -74,36 +87,56 @@ impl Layout {
         count: usize,
         region: Option<&str>,
     ) -> Result<Vec<Claim>> {
-        let had = self.seats.len();
+        let had = self.members().len();
         ensure!(count <= MAX_NODES - had, "a stand-in fleet has at most {MAX_NODES} nodes");
         if let Some(region) = region.filter(|name| meshrow_geo::region(name).is_none()) {
             let known: Vec<_> = meshrow_geo::regions().iter().map(|region| region.name).collect();
             bail!("no region is named `{region}`; the regions are {}", known.join(", "));
         }
-        let mut claims = Vec::new();
-        for index in had..had + count {
-            let name = name_of(index);
-            ensure!(
-                !files.has_data(&name),
-                "{} has files that are not this fleet's",
-                files.data(&name).display()
-            );
-            let claim = self.claim(index)?;
-            let region =
-                region.unwrap_or(meshrow_geo::region_of_node(index, self.regions).name).into();
-            self.seats.push(Seat { name, region, port: claim.first });
-            claims.push(claim);
-        }
-        Ok(claims)
+        let seat = |number| {
+            let region = region.unwrap_or(meshrow_geo::region_of_node(number, self.regions).name);
+            self.seat(files, format!("n{number}"), region.into())
+        };
+        (had..had + count).map(seat).collect()
     }
 
-    fn claim(&self, index: usize) -> Result<Claim> {
+    fn seat(&mut self, files: &Files, name: String, region: String) -> Result<Claim> {
+        ensure!(self.seats.len() < MAX_NODES, "a stand-in fleet has at most {MAX_NODES} nodes");
+        ensure!(
+            !files.has_data(&name),
+            "{} has files that are not this fleet's",
+            files.data(&name).display()
+        );
+        let claim = self.claim(self.seats.len(), &name)?;
+        self.seats.push(Seat { name, region, port: claim.first });
+        Ok(claim)
+    }
+
+    /// The places of their seats, in order.
+    pub fn members(&self) -> Vec<usize> {
+        (0..self.seats.len()).filter(|&index| !is_follower(&self.seats[index].name)).collect()
+    }
+
+    pub fn followers(&self) -> Vec<usize> {
+        (0..self.seats.len()).filter(|&index| is_follower(&self.seats[index].name)).collect()
+    }
+
+    /// See [`Options::followers`].
+    pub fn upstreams(&self, follower: usize) -> Vec<usize> {
+        let (members, followers) = (self.members(), self.followers());
+        let number = followers.partition_point(|&index| index < follower);
+        let earlier = number.checked_sub(members.len()).map(|it| &followers[it]);
+        let members = members.iter().cycle().skip(number).take(members.len().min(UPSTREAMS));
+        earlier.into_iter().chain(members).copied().collect()
+    }
+
+    fn claim(&self, index: usize, name: &str) -> Result<Claim> {
         let claim = match (self.first_port, self.seats.get(index)) {
             (0, Some(seat)) => Claim::at(seat.port.into()).or_else(|_| Claim::any()),
             (0, None) => Claim::any(),
             (first, _) => Claim::at(usize::from(first) + usize::from(PER_NODE) * index),
         };
-        claim.with_context(|| format!("cannot start {}", name_of(index)))
+        claim.with_context(|| format!("cannot start {name}"))
     }
 
     /// The numbers of the nodes that these names of nodes and regions cover.
@@ -116,8 +149,8 @@ impl Layout {
             let regions: std::collections::BTreeSet<_> =
                 self.seats.iter().map(|seat| seat.region.as_str()).collect();
             bail!(
-                "no node or region is named `{unknown}`; this fleet has nodes n0 to {} in {}",
-                name_of(self.seats.len() - 1),
+                "no node or region is named `{unknown}`; this fleet has nodes n0 to n{} in {}",
+                self.members().len() - 1,
                 Vec::from_iter(regions).join(", ")
             );
         }
@@ -142,8 +175,13 @@ impl Layout {
         );
         let layout: Layout = serde_json::from_str(&text).with_context(invalid)?;
         // Names become paths that `wipe` deletes.
-        let named_in_order =
-            layout.seats.iter().enumerate().all(|(index, seat)| seat.name == name_of(index));
+        let are_named = |letter, seats: Vec<usize>| {
+            seats
+                .iter()
+                .enumerate()
+                .all(|(number, &it)| layout.seats[it].name == format!("{letter}{number}"))
+        };
+        let named_in_order = are_named('n', layout.members()) && are_named('f', layout.followers());
         ensure!(named_in_order && layout.seats.len() <= MAX_NODES, invalid());
         Ok(Some(layout))
     }
@@ -153,6 +191,6 @@ impl Layout {
     }
 }
 
-fn name_of(index: usize) -> String {
-    format!("n{index}")
+pub(crate) fn is_follower(name: &str) -> bool {
+    name.starts_with('f')
 }

@@ -25,6 +25,7 @@ mod network;
 mod ports;
 mod probe;
 mod process;
+mod relay;
 mod startup;
 mod supervisor;
 
@@ -57,6 +58,9 @@ pub struct Options {
     pub binary: PathBuf,
     pub dir: PathBuf,
     pub nodes: Option<usize>,
+    /// They are `f0`, `f1` and so on. Each follows the member with its number, and falls back on the next
+    /// two. Once every member has one, each further one follows an earlier follower first.
+    pub followers: Option<usize>,
     /// By default one for each node, up to 60.
     pub regions: Option<usize>,
     /// Node `i` takes three ports from `port + 3i`: HTTP, peers and PostgreSQL. 0 picks free ones.
@@ -66,6 +70,8 @@ pub struct Options {
     pub links: LinkSettings,
     /// Added to each `meshrow node` command.
     pub node_args: Vec<String>,
+    /// Also added to each follower's.
+    pub follower_args: Vec<String>,
     /// Also added while the fleet comes up, and not when a node is started later.
     pub first_node_args: Vec<String>,
     /// The cores of each node in turn, from the first again if they run out. Empty pins none.
@@ -83,11 +89,13 @@ impl Options {
             binary: binary.into(),
             dir: dir.into(),
             nodes: None,
+            followers: None,
             regions: None,
             port: Some(0),
             unlabelled: false,
             links: LinkSettings::default(),
             node_args: Vec::new(),
+            follower_args: Vec::new(),
             first_node_args: Vec::new(),
             pin: Vec::new(),
             patience: Duration::from_secs(120),
@@ -147,13 +155,18 @@ impl Fleet {
         &self.files.dir
     }
 
-    /// Every node as it is now, in order of number.
+    /// Every member as it is now, in order of number.
     pub fn nodes(&self) -> Result<Vec<Node>> {
-        Ok(self.run(Verb::List)?.nodes)
+        Ok(self.manifest()?.nodes)
+    }
+
+    /// The members and the followers.
+    pub fn manifest(&self) -> Result<Manifest> {
+        Ok(Manifest::of(self.run(Verb::List)?.nodes))
     }
 
     pub fn node(&self, name: &str) -> Result<Node> {
-        self.nodes()?
+        (self.run(Verb::List)?.nodes)
             .into_iter()
             .find(|node| node.name == name)
             .with_context(|| format!("no node is named `{name}`"))
@@ -235,7 +248,7 @@ impl Drop for Fleet {
     /// A test that fails gets the nodes' logs in its output.
     fn drop(&mut self) {
         if std::thread::panicking() {
-            for node in self.nodes().unwrap_or_default() {
+            for node in self.run(Verb::List).unwrap_or_default().nodes {
                 let log = std::fs::read_to_string(&node.log).unwrap_or_default();
                 eprintln!("--- {}\n{log}", node.name);
             }

@@ -12,7 +12,10 @@ use crate::files::{self, Files};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The members.
     pub nodes: Vec<Node>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub followers: Vec<Node>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -39,7 +42,18 @@ pub enum NodeState {
     Stopped,
 }
 
+impl Node {
+    pub fn is_follower(&self) -> bool {
+        crate::layout::is_follower(&self.name)
+    }
+}
+
 impl Manifest {
+    pub(crate) fn of(all: Vec<Node>) -> Manifest {
+        let (followers, nodes) = all.into_iter().partition(Node::is_follower);
+        Manifest { nodes, followers }
+    }
+
     /// Reads the manifest of the fleet in `dir`.
     pub fn read(dir: impl AsRef<Path>) -> Result<Manifest> {
         let path = Files::new(dir.as_ref())?.manifest();

@@ -22,12 +22,19 @@ const REASONS_SHOWN: usize = 5;
 pub(crate) type Waiting = BTreeMap<usize, String>;
 
 /// Starts all nodes with data together, since they wait for each other, and lets empty ones join in waves.
+/// A follower starts once its first upstream answers, since it would stay with another.
 pub(crate) fn bring_up(supervisor: &Supervisor) -> Result<()> {
-    let (mut first, mut joiners): (Vec<_>, Vec<_>) = supervisor
-        .with(|roster| Ok(roster.all().into_iter().partition(|&index| roster.has_data(index))))?;
+    let (mut first, mut joiners): (Vec<_>, Vec<_>) = supervisor.with(|roster| {
+        Ok(roster.layout().members().into_iter().partition(|&index| roster.has_data(index)))
+    })?;
     if first.is_empty() {
         first.push(joiners.remove(0));
     }
+    let upstream_of = supervisor.with(|roster| {
+        let followers = roster.layout().followers().into_iter();
+        Ok(BTreeMap::from_iter(followers.map(|it| (it, roster.layout().upstreams(it)[0]))))
+    })?;
+    joiners.extend(upstream_of.keys());
     let (total, options) = (first.len() + joiners.len(), &supervisor.options);
     let mut waiting = spawn(supervisor, &first)?;
     let (mut answering, mut progressed, mut reported) = (0, Instant::now(), Instant::now());
@@ -39,7 +46,10 @@ pub(crate) fn bring_up(supervisor: &Supervisor) -> Result<()> {
             (answering, progressed) = (answering + before - waiting.len(), Instant::now());
         }
         let room = (answering * JOINERS_PER_NODE).min(MAX_JOINERS).saturating_sub(waiting.len());
-        let wave: Vec<_> = joiners.drain(..room.min(joiners.len())).collect();
+        let answers = |node: &usize| !waiting.contains_key(node) && !joiners.contains(node);
+        let free =
+            joiners.iter().take(room).take_while(|it| upstream_of.get(it).is_none_or(answers));
+        let wave: Vec<_> = joiners.drain(..free.count()).collect();
         waiting.extend(spawn(supervisor, &wave)?);
         if progressed.elapsed() > options.patience {
             bail!("only {answering} of {total} nodes answer:\n{}", reasons(supervisor, &waiting)?);

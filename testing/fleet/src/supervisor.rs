@@ -18,6 +18,7 @@ use crate::{
     network,
     ports::{Claim, loopback},
     process::{self, Process, Spawner},
+    relay::Relay,
 };
 
 /// How long a node gets to end after SIGTERM.
@@ -26,8 +27,14 @@ const REAP_EVERY: Duration = Duration::from_millis(100);
 const NEAR_SEEDS: usize = 2;
 const FAR_SEEDS: usize = 3;
 /// Settings that would make all nodes one node, or join them to some other fleet.
-const WITHHELD_ENV: [&str; 5] =
-    ["MESHROW_CONFIG", "MESHROW_SECRET", "MESHROW_SEEDS", "MESHROW_ADVERTISE", "MESHROW_REGION"];
+const WITHHELD_ENV: [&str; 6] = [
+    "MESHROW_CONFIG",
+    "MESHROW_FOLLOW",
+    "MESHROW_SECRET",
+    "MESHROW_SEEDS",
+    "MESHROW_ADVERTISE",
+    "MESHROW_REGION",
+];
 
 pub(crate) struct Supervisor {
     pub files: Files,
@@ -51,6 +58,8 @@ struct Slot {
     answered: bool,
     /// How the last process ended, if by itself.
     exit: Option<String>,
+    /// A follower's ways to its upstreams.
+    relays: Vec<Relay>,
     _ports: Claim,
 }
 
@@ -145,7 +154,7 @@ impl Supervisor {
 
 impl Slot {
     fn new(ports: Claim) -> Slot {
-        Slot { process: None, answered: false, exit: None, _ports: ports }
+        Slot { process: None, answered: false, exit: None, relays: Vec::new(), _ports: ports }
     }
 
     fn state(&self) -> NodeState {
@@ -210,10 +219,10 @@ impl Roster<'_> {
                 continue;
             }
             let (node, spawner) = (self.node(index), &self.supervisor.spawner);
-            if !self
-                .all()
-                .into_iter()
-                .any(|other| self.state.slots[other].process.is_some() || self.has_data(other))
+            if !node.is_follower()
+                && !(self.layout().members())
+                    .into_iter()
+                    .any(|other| self.state.slots[other].process.is_some() || self.has_data(other))
             {
                 let status = spawner.spawn(self.command("init", &node), &node.log)?.wait()?;
                 ensure!(
@@ -222,9 +231,27 @@ impl Roster<'_> {
                 );
             }
             let mut command = self.command("node", &node);
-            command.arg("--links").arg(self.supervisor.files.links());
-            for seed in self.seeds(index) {
-                command.args(["--seed", &self.node(seed).peer.to_string()]);
+            if node.is_follower() {
+                let State { layout, slots, .. } = &mut *self.state;
+                let open = |upstream: usize| {
+                    Relay::open(
+                        &self.supervisor.files,
+                        &layout.seats[index],
+                        &layout.seats[upstream],
+                    )
+                };
+                slots[index].relays =
+                    layout.upstreams(index).into_iter().map(open).collect::<Result<_, _>>()?;
+                slots[index]
+                    .relays
+                    .iter()
+                    .for_each(|relay| _ = command.args(["--follow", &relay.url()]));
+                command.args(&self.supervisor.options.follower_args);
+            } else {
+                command.arg("--links").arg(self.supervisor.files.links());
+                for seed in self.seeds(index) {
+                    command.args(["--seed", &self.node(seed).peer.to_string()]);
+                }
             }
             command.args(&self.supervisor.options.node_args);
             if !self.state.published {
@@ -279,12 +306,10 @@ impl Roster<'_> {
     fn command(&self, subcommand: &str, node: &Node) -> Command {
         let Supervisor { options, files, .. } = self.supervisor;
         let mut command = Command::new(&options.binary);
-        command
-            .arg(subcommand)
-            .arg("--dir")
-            .arg(&node.dir)
-            .arg("--secret-file")
-            .arg(files.secret());
+        command.arg(subcommand).arg("--dir").arg(&node.dir);
+        if !node.is_follower() {
+            command.arg("--secret-file").arg(files.secret());
+        }
         command.args(["--name", &node.name, "--peer", &node.peer.to_string()]);
         command.args(["--http", node.http.trim_start_matches("http://")]);
         if !self.state.layout.unlabelled {
@@ -314,8 +339,8 @@ impl Roster<'_> {
             |other: usize| slots[other].answered && slots[other].state() == NodeState::Running;
         // While the fleet first comes up, a node that has not answered yet is of no use to a joiner.
         let fresh_start =
-            !published && !self.has_data(index) && self.all().into_iter().any(answers);
-        let mut others = self.all();
+            !published && !self.has_data(index) && layout.members().into_iter().any(answers);
+        let mut others = layout.members();
         others.retain(|&other| other != index && (answers(other) || !fresh_start));
         fastrand::shuffle(&mut others);
         others.sort_by_key(|&other| !answers(other));
@@ -349,7 +374,7 @@ impl Roster<'_> {
         if !self.state.published {
             return Ok(());
         }
-        Manifest { nodes: self.nodes(&self.all()) }.write(&self.supervisor.files)
+        Manifest::of(self.nodes(&self.all())).write(&self.supervisor.files)
     }
 }
 

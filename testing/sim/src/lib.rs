@@ -2,6 +2,7 @@
 
 pub mod disk;
 mod file;
+pub mod followers;
 pub mod fuzz;
 pub mod history;
 pub mod leases;

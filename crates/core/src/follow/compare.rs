@@ -3,76 +3,17 @@
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 
+use super::answers::ASKED;
 use super::tree::{LEVELS, Table, Tree};
 use super::wire::{Answer, Ask, Malformed};
 use crate::rows::{Effect, EffectWriter, Op};
 
-/// The nodes in one question.
-const ASKED: usize = 4096;
-/// An answer has no more leaves once its rows are this long.
-const ANSWER_BYTES: usize = 2 << 20;
 /// If the leaves that differ have more rows, they are fetched whole. That bounds the follower's memory.
 const MOST_COMPARED_ROWS: usize = 1 << 20;
 
 /// A follower's table that nobody reads yet.
 pub trait Draft: Table {
     fn write(&mut self, effects: Vec<u8>) -> Result<(), Self::Error>;
-}
-
-fn packed(hashes: &[u128]) -> Bytes {
-    hashes.iter().flat_map(|it| it.to_le_bytes()).collect()
-}
-
-/// The upstream's side. `tree` must have been made from `table`.
-pub fn answer<T: Table<Error: From<Malformed>>>(
-    table: &mut T,
-    tree: &Tree,
-    ask: &Ask,
-) -> Result<Answer, T::Error> {
-    let check = |level: usize, nodes: &[u32]| {
-        let fits = level < LEVELS
-            && nodes.len() <= ASKED
-            && nodes.is_sorted_by(|a, b| a < b)
-            && nodes.last().is_none_or(|last| (*last as usize) < tree.hashes(level).len());
-        fits.then_some(()).ok_or(Malformed)
-    };
-    let shape = table.shape().clone();
-    match ask {
-        Ask::Top => Ok(Answer::Hashes(vec![(0, packed(tree.hashes(LEVELS - 1)))])),
-        Ask::Children { level: 0, nodes } => {
-            check(0, nodes)?;
-            let (mut hashes, mut buffer) = (vec![Vec::new(); nodes.len()], Vec::new());
-            tree.read(table, nodes, |index, _, row| {
-                hashes[index].push(shape.hash(row, &mut buffer).0);
-                true
-            })?;
-            Ok(Answer::Hashes(hashes.iter().map(|it| (0, packed(it))).collect()))
-        }
-        Ask::Children { level, nodes } => {
-            let level = usize::from(*level);
-            check(level, nodes)?;
-            let children = nodes.iter().map(|node| tree.children(level, *node));
-            let hashes = children.map(|it| (it.start as u32, packed(&tree.hashes(level - 1)[it])));
-            Ok(Answer::Hashes(hashes.collect()))
-        }
-        Ask::Rows(wanted) => {
-            let nodes = Vec::from_iter(wanted.iter().map(|it| it.0));
-            check(0, &nodes)?;
-            let (mut writer, mut effects, mut leaves) = (EffectWriter::default(), Vec::new(), 0);
-            tree.read(table, &nodes, |index, at, row| {
-                if at == 0 && effects.len() >= ANSWER_BYTES {
-                    return false;
-                }
-                let rows = &wanted[index].1;
-                if rows.is_empty() || rows.binary_search(&at).is_ok() {
-                    writer.write(shape.insert(row), &mut effects);
-                }
-                leaves = index as u32 + 1;
-                true
-            })?;
-            Ok(Answer::Rows { leaves, effects: effects.into() })
-        }
-    }
 }
 
 fn numbered((first, hashes): &(u32, Bytes)) -> impl Iterator<Item = (u32, u128)> {
@@ -121,17 +62,12 @@ pub fn compare<D: Draft<Error: From<Malformed>>>(
             true
         })?;
     }
-    let mut wanted = Vec::new();
-    for leaves in theirs.chunks(ASKED) {
-        if kept.is_empty() {
-            wanted.extend(leaves.iter().map(|leaf| (*leaf, Vec::new())));
-            continue;
-        }
+    let (has_rows, mut rows) = (!kept.is_empty(), Vec::new());
+    for leaves in theirs.chunks(ASKED).filter(|_| has_rows) {
         for (leaf, list) in leaves.iter().zip(children_of(0, leaves)?) {
             let is_new =
                 |(_, hash): &(u32, u128)| kept.get_mut(hash).map(|it| *it = true).is_none();
-            let rows = Vec::from_iter(numbered(&list).filter(is_new).map(|it| it.0 as u8));
-            wanted.extend((!rows.is_empty()).then_some((*leaf, rows)));
+            rows.extend(numbered(&list).filter(is_new).map(|it| (*leaf, it.0 as u8)));
         }
     }
 
@@ -149,13 +85,23 @@ pub fn compare<D: Draft<Error: From<Malformed>>>(
             draft.write(effects)?;
         }
     }
-    let mut wanted = &wanted[..];
+    match has_rows {
+        true => fetch(draft, &rows, |rows| ask(Ask::Rows(rows))),
+        false => fetch(draft, &theirs, |leaves| ask(Ask::Leaves(leaves))),
+    }
+}
+
+fn fetch<D: Draft<Error: From<Malformed>>, T: Clone>(
+    draft: &mut D,
+    mut wanted: &[T],
+    mut ask: impl FnMut(Vec<T>) -> Result<Answer, D::Error>,
+) -> Result<(), D::Error> {
     while !wanted.is_empty() {
         let asked = &wanted[..wanted.len().min(ASKED)];
-        match ask(Ask::Rows(asked.to_vec()))? {
-            Answer::Rows { leaves, effects } if (1..=asked.len()).contains(&(leaves as usize)) => {
+        match ask(asked.to_vec())? {
+            Answer::Rows { count, effects } if (1..=asked.len()).contains(&(count as usize)) => {
                 draft.write(effects.into())?;
-                wanted = &wanted[leaves as usize..];
+                wanted = &wanted[count as usize..];
             }
             _ => return Err(Malformed.into()),
         }

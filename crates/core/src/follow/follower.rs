@@ -5,19 +5,18 @@
 
 use std::collections::VecDeque;
 
+use super::clocks::Clocks;
 use super::wire::{Beat, Hello, Place};
 use crate::fleet_state::{FleetState, Standing};
 use crate::ids::{MILLI, Micros, SECOND};
 
 /// The rest after every upstream has failed, at first and at most.
 const RETRY: (Micros, Micros) = (100 * MILLI, SECOND);
-/// While its upstream is this stale, it looks this often for a fresher one.
+/// While what it has received is this stale, it looks this often for a fresher upstream.
 const STALE: Micros = 10 * SECOND;
 /// A beat that makes it less stale by less than this is dropped, so that a cut-off upstream lets the
 /// queue run empty.
 const LEAST_GAIN: Micros = 100 * MILLI;
-/// Two steady clocks may differ by one part in this many.
-const DRIFT: Micros = 1000;
 
 /// One comparison or stream. What it reports after a pause or a storage error is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,11 +62,11 @@ impl Terms {
 /// How an attempt ended, unless it was a comparison that succeeded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
-    /// The upstream closed a stream that it had begun.
+    /// A stream that had begun was closed.
     Closed,
     /// It no longer has that place or moment.
     Gone,
-    /// It refused, could not be reached, fell silent or is stale.
+    /// It refused, could not be reached or fell silent.
     Failed,
 }
 
@@ -98,10 +97,10 @@ pub struct Follower<T> {
     awaits_writer: bool,
     is_paused: bool,
     terms: Terms,
-    /// The last beat's time by the upstream's clock, and a time by this one that was no later.
-    clocks: (Option<Micros>, Micros),
-    /// Since when the stream's upstream has been stale.
-    stale_since: Option<Micros>,
+    clocks: Clocks,
+    /// When it may next look for a fresher upstream, and how many it has yet to ask.
+    look_at: Option<Micros>,
+    looks_left: usize,
     /// The copy has all that the fleet had acknowledged by the first time. So will it by the second, once the queue is shown.
     fresh_at: (Option<Micros>, Option<Micros>),
     /// It may not answer until it is as fresh as this.
@@ -125,8 +124,9 @@ impl<T> Follower<T> {
             awaits_writer: false,
             is_paused,
             terms: Terms { wants_present: true, ..Terms::default() },
-            clocks: (None, 0),
-            stale_since: None,
+            clocks: Clocks::default(),
+            look_at: None,
+            looks_left: 0,
             fresh_at: (None, None),
             must_reach: Some(Micros::MAX),
             rng: fastrand::Rng::with_seed(seed),
@@ -152,6 +152,7 @@ impl<T> Follower<T> {
     fn start_over(&mut self) {
         self.attempt.number += 1;
         self.queue.clear();
+        (self.look_at, self.looks_left) = (None, 0);
         (self.place, self.failures, self.fresh_at.1) = (None, 0, self.fresh_at.0);
     }
 
@@ -169,6 +170,7 @@ impl<T> Follower<T> {
     /// Lets the next comparison take it backwards.
     pub fn rewind(&mut self) {
         self.start_over();
+        self.fresh_at = (None, None);
         self.terms = Terms { may_rewind: true, wants_present: true, max_stale: None };
     }
 
@@ -196,12 +198,20 @@ impl<T> Follower<T> {
         }
         let is_idle = self.queue.is_empty() && !self.is_showing;
         self.attempt.number += 1;
+        if self.is_due_to_look(now) && self.looks_left == 0 {
+            self.looks_left = self.upstreams - 1;
+            self.attempt.upstream = (self.attempt.upstream + 1) % self.upstreams;
+        }
+        let max_stale = self.fresh_at.1.map_or(STALE, |at| now.saturating_sub(at) / 2);
+        self.terms.max_stale = (self.looks_left > 0).then_some(max_stale);
         match self.place {
             Some((upstream, place))
                 if upstream == self.attempt.upstream || !is_idle && self.delay > 0 =>
             {
-                (self.attempt.upstream, self.clocks) = (upstream, (None, now));
-                (self.stale_since, self.terms.max_stale) = (None, None);
+                (self.attempt.upstream, self.clocks) = (upstream, Clocks::since(now));
+                if std::mem::take(&mut self.looks_left) > 0 {
+                    self.look_at = Some(now + STALE);
+                }
                 Step::Stream(self.attempt, place)
             }
             _ if is_idle => Step::Compare(self.attempt, self.terms),
@@ -212,11 +222,22 @@ impl<T> Follower<T> {
         }
     }
 
+    /// This is what ends a cycle of followers, in which each has all that the others have.
+    fn is_due_to_look(&mut self, now: Micros) -> bool {
+        now >= *self.look_at.get_or_insert(now + STALE)
+            && self.upstreams > 1
+            && self.fresh_at.1.is_none_or(|at| at + STALE <= now)
+            && (self.delay == 0 || self.queue.is_empty())
+    }
+
     /// `item` takes the copy to the moment at `place`, which was offered at that time.
     pub fn on_compared(&mut self, attempt: Attempt, offered_at: Micros, place: Place, item: T) {
         if self.is_current(attempt) {
             self.queue.push_back((offered_at + self.delay, Queued::Item(item)));
             (self.place, self.terms) = (Some((attempt.upstream, place)), Terms::default());
+            if std::mem::take(&mut self.looks_left) > 0 {
+                self.look_at = None;
+            }
         }
     }
 
@@ -228,35 +249,23 @@ impl<T> Follower<T> {
         }
     }
 
-    /// Says `false` if the stream is to end as [`Ending::Failed`], so that another upstream is tried.
+    /// Says `false` if the stream is to end as [`Ending::Closed`], so that it can look for a fresher upstream.
     pub fn on_beat(&mut self, attempt: Attempt, now: Micros, beat: Beat) -> bool {
         if !self.is_current(attempt) {
             return false;
         }
-        // A beat may have waited on its way. It left after the stream was asked for, and as long after the last
-        // beat as the upstream's clock says.
-        let (last, own) = self.clocks;
-        let gap = last.map_or(0, |last| beat.sent_at.saturating_sub(last));
-        let sent_at = now.min(own.saturating_add(gap).saturating_add(gap / DRIFT));
-        self.clocks = (Some(beat.sent_at), sent_at);
+        let (is_first, sent_at) = (self.clocks.last.is_none(), self.clocks.date(now, beat.sent_at));
         if let Some(at) = beat.stale.and_then(|stale| sent_at.checked_sub(stale))
             && self.fresh_at.1.is_none_or(|known| at >= known + LEAST_GAIN)
         {
             self.queue.push_back((now + self.delay, Queued::Fresh(at)));
             self.fresh_at.1 = Some(at);
         }
-        if last.is_some() {
+        if !is_first {
             self.failures = 0;
         }
-        let stale = beat.stale.map_or(Micros::MAX, |stale| stale.saturating_add(now - sent_at));
-        self.stale_since = self.stale_since.or(Some(now)).filter(|_| stale >= STALE / 2);
-        let looks = self.upstreams > 1 && self.stale_since.is_some_and(|at| now >= at + STALE / 2);
-        if looks && (self.delay > 0 && !self.queue.is_empty()) {
-            return true;
-        }
-        self.terms.max_stale =
-            looks.then_some(if beat.stale.is_some() { stale / 2 } else { STALE });
-        !looks
+        // The first beat says nothing of staleness.
+        is_first || !self.is_due_to_look(now)
     }
 
     pub fn on_ended(&mut self, attempt: Attempt, now: Micros, ending: Ending) {
@@ -265,8 +274,12 @@ impl<T> Follower<T> {
         }
         self.place.take_if(|it| ending == Ending::Gone && it.0 == attempt.upstream);
         self.failures += 1;
+        let was_looking = self.looks_left > 0;
+        if was_looking {
+            (self.looks_left, self.look_at) = (self.looks_left - 1, None);
+        }
         // An upstream that has changed its schema closes the stream, and then says that the place is gone.
-        if ending == Ending::Failed || self.failures > 2 {
+        if ending == Ending::Failed || self.failures > 2 || was_looking {
             self.attempt.upstream = (attempt.upstream + 1) % self.upstreams;
         }
         let rounds = self.failures.saturating_sub(2) / self.upstreams as u32;

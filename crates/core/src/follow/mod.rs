@@ -14,19 +14,22 @@
 //! | Module | Job |
 //! |---|---|
 //! | `wire` | The requests, and the frames of a stream |
-//! | `tree`, `compare` | Finding the rows in which two tables differ |
+//! | `tree`, `compare`, `answers` | Finding the rows in which two tables differ |
 //! | `changes`, `ring` | Making batches, and keeping them for all streams |
-//! | `follower` | Choosing an upstream, the delay, pausing and staleness |
+//! | `follower`, `clocks` | Choosing an upstream, the delay, pausing and staleness |
 
+mod answers;
 mod changes;
+mod clocks;
 mod compare;
 mod follower;
 mod ring;
 mod tree;
 mod wire;
 
+pub use self::answers::Answers;
 pub use self::changes::Touched;
-pub use self::compare::{Draft, answer, compare};
+pub use self::compare::{Draft, compare};
 pub use self::follower::{Attempt, Due, Ending, Follower, Step, Terms};
 pub use self::ring::{Cursor, Gone, Ring};
 pub use self::tree::{Row, Shape, Table, Tree};

@@ -115,16 +115,18 @@ pub enum Ask {
         level: u8,
         nodes: Vec<u32>,
     },
-    /// Some rows of each leaf, by their places in it. An empty list stands for all.
-    Rows(Vec<(u32, Vec<u8>)>),
+    /// All their rows.
+    Leaves(Vec<u32>),
+    /// Each by its leaf and its place there.
+    Rows(Vec<(u32, u8)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     /// For each node, the number of its first child and its children's hashes, 16 bytes each.
     Hashes(Vec<(u32, Bytes)>),
-    /// The rows of the first so many leaves, as inserts.
-    Rows { leaves: u32, effects: Bytes },
+    /// The first so many leaves or rows, as inserts.
+    Rows { count: u32, effects: Bytes },
 }
 
 /// Takes a copy of any commit since the batch before to the commit at `to`.

@@ -49,6 +49,8 @@ pub struct Condition {
     pub failure: Option<String>,
     /// How often it has gone back to a state that lacks something that it had shown.
     pub setbacks: u64,
+    /// When this process last did.
+    pub went_back_at: Option<Instant>,
 }
 
 /// Clones share it.
@@ -143,9 +145,11 @@ impl Following {
         Ok(meshrow_log::sync_dir(dir)?)
     }
 
-    /// See [`Follower::rewind`].
+    /// See [`Follower::rewind`]. This blocks.
     pub fn rewind(&self) {
+        let _not_showing = self.0.replica.lock();
         self.with(Follower::rewind);
+        *self.0.hub.fresh_at.lock() = None;
         self.0.changes.send_replace(());
     }
 
@@ -279,13 +283,14 @@ impl<'a> Writer<'a> {
         replica.db.report_to(shared.feed.clone());
         shared.shown.set(&replica.outline);
         self.begin_epoch(&replica)?;
-        *self.inner.replica.lock() = Some(replica);
+        let setbacks = self.inner.replica.lock().insert(replica).setbacks;
         follower.lock().on_opened(now(), self.may_answer);
+        *self.inner.hub.fresh_at.lock() = follower.lock().fresh_at();
         changes.send_replace(());
         condition.send_modify(|it| {
             let number = it.readers.as_ref().map_or(0, |it| it.0 + 1);
             it.readers = Some((number, self.readers.renewed()));
-            (it.may_answer, it.failure) = (self.may_answer, None);
+            (it.may_answer, it.failure, it.setbacks) = (self.may_answer, None, setbacks);
         });
         Ok(())
     }
@@ -385,12 +390,16 @@ impl<'a> Writer<'a> {
         );
         if goes_back {
             tracing::warn!("this follower goes back: its upstream lacks writes that it has shown");
-            self.inner.condition.send_modify(|it| it.setbacks += 1);
+            replica.setbacks += 1;
         }
         self.inner.shared.shown.set(&outline);
         replica.replace(&mut draft.db, outline, draft.scope.clone())?;
         if self.may_answer {
             self.mark.set(replica.count());
+        }
+        if goes_back {
+            let setbacks = (replica.setbacks, Some(Instant::now()));
+            self.inner.condition.send_modify(|it| (it.setbacks, it.went_back_at) = setbacks);
         }
         self.inner.shared.stats.lock().snapshots_installed += 1;
         self.begin_epoch(replica)?;

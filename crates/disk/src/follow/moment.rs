@@ -4,13 +4,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::follow::{self, Answer, Ask, Place, Scope, Tree};
+use meshrow_core::follow::{Answer, Answers, Ask, Place, Scope, Tree};
 use meshrow_schema::{Catalog, Table};
-use meshrow_store::{KeyedTable, PageSnapshot, Schema};
+use meshrow_store::{KeyedTable, PageSnapshot, Schema, budget};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use crate::Error;
+
+/// What it remembers of its answers takes one part in this many of the memory budget.
+const ANSWERS_PART: usize = 64;
 
 /// It holds no read open, and costs the disk only the pages that change while it lives.
 pub struct Moment {
@@ -20,6 +23,7 @@ pub struct Moment {
     pub schema: Arc<Schema>,
     pages: Arc<PageSnapshot>,
     scratch: PathBuf,
+    answers: Answers,
     idle: Mutex<Vec<Connection>>,
     /// Keeps a member making batches.
     _interest: Arc<()>,
@@ -33,8 +37,19 @@ impl Moment {
     ) -> Result<Self, Error> {
         let conn = meshrow_store::fork(pages.clone(), &scratch)?;
         let schema = Schema::new(Catalog::load(&conn).map_err(meshrow_store::Error::from)?);
-        let idle = Mutex::new(vec![conn]);
-        Ok(Self { place, outline, scope, schema, pages, scratch, idle, _interest: interest })
+        let (idle, answers) =
+            (Mutex::new(vec![conn]), Answers::new(budget::memory() / ANSWERS_PART));
+        Ok(Self {
+            place,
+            outline,
+            scope,
+            schema,
+            pages,
+            scratch,
+            answers,
+            idle,
+            _interest: interest,
+        })
     }
 
     /// This blocks while it reads the whole table.
@@ -44,7 +59,7 @@ impl Moment {
 
     /// This blocks.
     pub fn answer(&self, table: &Table, tree: &Tree, ask: &Ask) -> meshrow_store::Result<Answer> {
-        self.read(table, |table| follow::answer(table, tree, ask))
+        self.read(table, |table| self.answers.answer(table, tree, ask))
     }
 
     fn read<T>(

@@ -27,6 +27,7 @@ struct Saved {
     /// From an empty one.
     outline: Advance,
     scope: Scope,
+    setbacks: u64,
 }
 
 pub(super) struct Replica {
@@ -34,6 +35,8 @@ pub(super) struct Replica {
     log: Log,
     pub outline: FleetState,
     pub scope: Scope,
+    /// How often it has gone back to rows that lack a write which it had shown.
+    pub setbacks: u64,
     /// How many batches and comparisons it has had, and how many of them it has synced.
     pub changes: u64,
     synced: u64,
@@ -57,9 +60,9 @@ impl Replica {
             let log = Log::create(&dir.log_path(), random_id()?, options.clone())?;
             let (outline, scope) = Default::default();
             let saved = (log.end(), Instant::now());
-            return Ok(Self { db, log, outline, scope, changes: 0, synced: 0, saved });
+            return Ok(Self { db, log, outline, scope, setbacks: 0, changes: 0, synced: 0, saved });
         };
-        let Saved { count: (id, mut changes), position, outline, scope } =
+        let Saved { count: (id, mut changes), position, outline, scope, setbacks } =
             follow::decode(&saved).map_err(damaged)?;
         let log = Log::open(&dir.log_path(), options.clone())?.filter(|it| it.0.id() == id);
         let (log, _) = log.ok_or_else(|| damaged("it is missing"))?;
@@ -73,7 +76,7 @@ impl Replica {
         }
         db.commit()?;
         let saved = (position, Instant::now());
-        Ok(Self { db, log, outline, scope, changes, synced: changes, saved })
+        Ok(Self { db, log, outline, scope, setbacks, changes, synced: changes, saved })
     }
 
     pub fn count(&self) -> Count {
@@ -153,6 +156,7 @@ impl Replica {
             position: self.log.end(),
             outline: self.outline.advance_since(&FleetState::default()),
             scope: self.scope.clone(),
+            setbacks: self.setbacks,
         }
     }
 

@@ -3,13 +3,14 @@
 use std::io::Write;
 
 use anyhow::Result;
-use meshrow_fleet::{Bottleneck, Cut, Fleet, LinksFile, Manifest, Node, NodeState, Outcome, Verb};
+use meshrow_fleet::{Bottleneck, Cut, Fleet, LinksFile, Node, NodeState, Outcome, Verb};
 
 pub fn list(fleet: &Fleet, json: bool) -> Result<()> {
-    let nodes = fleet.nodes()?;
+    let manifest = fleet.manifest()?;
     if json {
-        return print(&(serde_json::to_string_pretty(&Manifest { nodes })? + "\n"));
+        return print(&(serde_json::to_string_pretty(&manifest)? + "\n"));
     }
+    let nodes = [manifest.nodes, manifest.followers].concat();
     let answers = meshrow_fleet::health(&nodes)?.into_iter();
     let states: Vec<_> = answers
         .map(|answer| answer.map_or_else(|reason| reason, |state| state.name().into()))

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use meshrow_fleet::{Cores, Fleet, Node, Options};
+use meshrow_fleet::{Cores, Fleet, Manifest, Node, Options};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{DEFAULT_DIR, LinkFlags, report};
@@ -21,6 +21,9 @@ pub struct Args {
     /// How many nodes [default: 3]
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
+    /// How many read-only followers, named f0, f1 and so on [default: 0]
+    #[arg(long, value_name = "N", hide = true)]
+    followers: Option<usize>,
     /// How many regions to deal them out over [default: one for each node, up to 60]
     #[arg(long, value_name = "R")]
     regions: Option<usize>,
@@ -41,11 +44,12 @@ pub struct Args {
 }
 
 pub fn run(dir: PathBuf, args: Args) -> Result<()> {
-    let Args { nodes, regions, port, unlabelled, pin, links, node_args } = args;
+    let Args { nodes, followers, regions, port, unlabelled, pin, links, node_args } = args;
     let binary = std::env::current_exe().context("cannot find this program's own path")?;
     let (links, notify) = (links.settings(), |line: &str| drop(writeln!(io::stderr(), "{line}")));
     let options = Options {
         nodes,
+        followers,
         regions,
         port,
         unlabelled,
@@ -75,10 +79,12 @@ pub fn run(dir: PathBuf, args: Args) -> Result<()> {
 /// Returns only if the fleet fails to come up.
 async fn serve(fleet: Arc<Fleet>, dir: &Path) -> Result<()> {
     let started = Instant::now();
-    let nodes = tokio::task::spawn_blocking(move || fleet.bring_up().and_then(|()| fleet.nodes()))
-        .await??;
-    let table = report::table(nodes.iter().take(MOST_NODES_SHOWN).map(|node| (node, "")));
-    let more = match nodes.len().saturating_sub(MOST_NODES_SHOWN) {
+    let bring_up = move || fleet.bring_up().and_then(|()| fleet.manifest());
+    let Manifest { nodes, followers } = tokio::task::spawn_blocking(bring_up).await??;
+    let all =
+        nodes.iter().map(|node| (node, "")).chain(followers.iter().map(|it| (it, "follower")));
+    let table = report::table(all.take(MOST_NODES_SHOWN));
+    let more = match (nodes.len() + followers.len()).saturating_sub(MOST_NODES_SHOWN) {
         0 => String::new(),
         more => format!("and {more} more in {}\n", dir.join("fleet.json").display()),
     };

@@ -23,6 +23,7 @@ mod eviction;
 mod expected_rows;
 mod far_joins;
 mod file;
+mod followers;
 mod forked_replays;
 mod grants;
 mod haproxy;

@@ -214,6 +214,11 @@ impl LinksFile {
         (necks, passing)
     }
 
+    /// Whether nothing passes from one node to another. Each is given by its name and its region.
+    pub fn cuts_off(&self, from: (&str, &str), to: (&str, &str)) -> bool {
+        self.is_cut(self.end(from.0, from.1), self.end(to.0, to.1))
+    }
+
     pub(super) fn is_cut(&self, from: End, to: End) -> bool {
         self.cuts.iter().any(|cut| cut.runs(from, to) || (!cut.one_way && cut.runs(to, from)))
     }

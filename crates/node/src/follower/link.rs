@@ -165,7 +165,7 @@ impl Link {
                     Frame::Beat(beat) => {
                         self.hand_on(attempt, std::mem::take(&mut batches)).await?;
                         if !self.follower.following.with(|it| it.on_beat(attempt, now(), beat)) {
-                            return Err(failed("it is stale"));
+                            return Err(Failure(Ending::Closed, "it is stale".into()));
                         }
                     }
                 }

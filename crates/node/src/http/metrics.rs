@@ -36,9 +36,10 @@ pub(super) fn render(
 
 type Metric = (&'static str, &'static str, f64);
 
-fn gauges(status: &Status) -> [Metric; 22] {
+fn gauges(status: &Status) -> [Metric; 26] {
     let up = status.peers.iter().filter(|peer| peer.alive).count();
     let snapshot = status.snapshot.clone().unwrap_or_default();
+    let following = status.following.clone().unwrap_or_default();
     [
         ("ready", "1 if /v1/health gives 200", status.state.is_healthy().into()),
         (
@@ -81,6 +82,10 @@ fn gauges(status: &Status) -> [Metric; 22] {
         ("prune_point_seconds", "The prune point, as Unix time", status.prune_point as f64 / 1e6),
         ("stranded_transactions", "Writes that only this node has", status.stranded as f64),
         ("subscriptions", "Live queries being followed", status.subscriptions as f64),
+        ("followers", "Followers that it sends its changes to", status.followers as f64),
+        ("following", "1 if it has an upstream", following.upstream.is_some().into()),
+        ("follower_paused", "1 if it is a follower that is paused", following.paused.into()),
+        ("follower_delay_seconds", "A follower's --delay", following.delay_seconds),
         ("catch_up_done_bytes", "Received of the snapshot on its way", snapshot.done_bytes as f64),
         ("catch_up_total_bytes", "Size of the snapshot on its way", snapshot.total_bytes as f64),
         ("decree", "The number of the last decree applied", status.decree as f64),
@@ -89,8 +94,8 @@ fn gauges(status: &Status) -> [Metric; 22] {
     ]
 }
 
-fn counters(status: &Status) -> [Metric; 18] {
-    let totals = &status.counters;
+fn counters(status: &Status) -> [Metric; 21] {
+    let (totals, following) = (&status.counters, status.following.clone().unwrap_or_default());
     [
         ("cpu_seconds", "CPU time", totals.cpu_micros as f64 / 1e6),
         (
@@ -123,6 +128,17 @@ fn counters(status: &Status) -> [Metric; 18] {
         ("diverted_frames", "Frames that took TCP in place of UDP", totals.frames_diverted as f64),
         ("pushes", "Transactions, or pieces of one, pushed to this node", totals.pushes as f64),
         ("duplicate_pushes", "Pushes that were not the first", totals.duplicate_pushes as f64),
+        ("follower_received_bytes", "Bytes received from upstreams", following.bytes_in as f64),
+        (
+            "follower_comparisons",
+            "Comparisons with an upstream's rows",
+            following.comparisons as f64,
+        ),
+        (
+            "follower_setbacks",
+            "Times that it has gone back to older rows",
+            following.setbacks as f64,
+        ),
         ("disk_written_bytes", "Bytes written to disk", totals.disk_write_bytes as f64),
         ("snapshots_made", "Snapshots made for peers", totals.snapshots_made as f64),
         ("snapshots_installed", "Snapshots installed", totals.snapshots_installed as f64),

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use meshrow_api::words::span;
 use meshrow_api::{ApiError, Code, Following, Status};
+use meshrow_disk::follow::Condition;
 
 use super::{Node, unblock};
 use crate::follower::{Follower, Order};
 
 const WENT_BACK: &str = "this follower has gone back to rows that lack writes which it had shown";
+const WARNS_FOR: Duration = Duration::from_secs(3600);
 
 impl Node {
     pub fn is_follower(&self) -> bool {
@@ -18,8 +20,8 @@ impl Node {
 
     /// Keeps the gate and the readers in step with the follower's directory.
     pub(crate) async fn mind_copy(&self, follower: &Follower) -> Infallible {
-        let (mut conditions, mut readers, mut setbacks) =
-            (follower.following.conditions(), None, 0);
+        let (mut conditions, mut readers, mut went_back_at) =
+            (follower.following.conditions(), None, None);
         loop {
             let condition = conditions.borrow_and_update().clone();
             // The gate closes before the readers of a new file come, and opens after.
@@ -29,7 +31,7 @@ impl Node {
                 self.use_readers(new);
             }
             self.change_gate(|gate| gate.follow(condition.may_answer));
-            if std::mem::replace(&mut setbacks, condition.setbacks) != setbacks {
+            if std::mem::replace(&mut went_back_at, condition.went_back_at) != went_back_at {
                 self.0.live.end_all(WENT_BACK);
             }
             conditions.changed().await.expect("the follower has the sender");
@@ -89,7 +91,8 @@ impl Node {
     pub(super) fn follower_view(&self) -> Option<Status> {
         let (follower, follow) = self.0.follower.as_ref().zip(self.0.config.follow.as_ref())?;
         let progress = follower.progress.lock().clone();
-        let setbacks = follower.following.conditions().borrow().setbacks;
+        let Condition { setbacks, went_back_at, .. } = *follower.following.conditions().borrow();
+        let has_just_gone_back = went_back_at.is_some_and(|at| at.elapsed() < WARNS_FOR);
         let failures = follow.upstreams.iter().zip(progress.failures);
         let failures =
             failures.filter_map(|(url, why)| Some(format!("it cannot follow {url}: {}", why?)));
@@ -104,7 +107,7 @@ impl Node {
         let status = Status {
             member: follower.following.id().to_string(),
             stale_seconds: follower.staleness().map(|it| it.as_secs_f64()),
-            warnings: failures.chain((setbacks > 0).then(|| WENT_BACK.into())).collect(),
+            warnings: failures.chain(has_just_gone_back.then(|| WENT_BACK.into())).collect(),
             following: Some(following),
             ..Status::default()
         };

@@ -4,6 +4,7 @@
 //! the cases that could have broken its promise; with none, it has shown nothing and is *vacuous*.
 
 mod converges;
+mod followers;
 mod forward;
 mod linearizable;
 mod local;
@@ -83,8 +84,14 @@ pub fn required_by_default(model: &Model) -> Vec<Promise> {
 
 pub fn check(model: &Model, required: &[Promise]) -> Report {
     let findings = std::thread::scope(|scope| {
-        let running: Vec<_> =
+        let mut running: Vec<_> =
             Promise::all().iter().map(|promise| scope.spawn(|| promise.check(model))).collect();
+        if let Some((all, first)) = &model.with_followers {
+            running.extend(
+                followers::PROMISES
+                    .map(|it| scope.spawn(move || followers::check(it, all, *first))),
+            );
+        }
         running.into_iter().map(|thread| thread.join().expect("a check panicked")).collect()
     });
     Report::new(model, findings, required)

@@ -13,6 +13,7 @@ const EXAMPLES: usize = 5;
 #[derive(Debug)]
 pub struct Finding {
     pub promise: Promise,
+    pub is_of_followers: bool,
     pub violations: usize,
     pub examples: Vec<String>,
     /// Counts of the cases that could have broken the promise. If any is 0 the check is vacuous.
@@ -24,6 +25,7 @@ impl Finding {
     pub(super) fn new(promise: Promise) -> Finding {
         Finding {
             promise,
+            is_of_followers: false,
             violations: 0,
             examples: Vec::new(),
             needs: Vec::new(),
@@ -71,6 +73,13 @@ impl Report {
             .faults
             .iter()
             .for_each(|fault| count("faults", &format!("{:?}", fault.kind)));
+        if let Some((all, first)) = &model.with_followers {
+            let faults =
+                all.timeline.faults.iter().filter(|it| it.nodes.iter().any(|it| it >= first));
+            faults.for_each(|fault| count("faults of followers", &format!("{:?}", fault.kind)));
+            let views = all.views[*first..].iter().flatten();
+            views.for_each(|view| count("reads of followers", &format!("{:?}", view.via)));
+        }
         for txn in model.txns() {
             let first = &txn.attempts[0];
             let outcome = first.reply.as_ref().err().map_or("ok", Failure::code);
@@ -151,7 +160,11 @@ impl fmt::Display for Report {
             writeln!(f, "{heading}: {}", counts.join(", "))?;
         }
         writeln!(f)?;
-        for (number, finding) in (1..).zip(&self.findings) {
+        for finding in &self.findings {
+            let (number, whose) = (
+                finding.promise as usize + 1,
+                if finding.is_of_followers { "followers/" } else { "" },
+            );
             let verdict = match (finding.violations, finding.is_vacuous()) {
                 (0, false) => "kept".into(),
                 (0, true) if self.required.contains(&finding.promise) => "VACUOUS".into(),
@@ -163,7 +176,7 @@ impl fmt::Display for Report {
             writeln!(
                 f,
                 "{number:2} {:16} {verdict}: {}",
-                finding.promise.name(),
+                format!("{whose}{}", finding.promise.name()),
                 evidence.join("; ")
             )?;
             finding.examples.iter().try_for_each(|example| writeln!(f, "     - {example}"))?;

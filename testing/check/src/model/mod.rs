@@ -2,6 +2,7 @@
 
 pub mod contest;
 mod cover;
+mod followers;
 mod live;
 mod outside;
 mod timeline;
@@ -52,10 +53,24 @@ pub struct Model {
     pub settles: Vec<Settle>,
     pub endings: Vec<Ending>,
     pub timeline: Timeline,
+    /// If the history has followers, a model that has them too, and the first one's number there.
+    pub with_followers: Option<(Box<Model>, NodeId)>,
 }
 
 impl Model {
     pub fn new(events: Vec<Event>, outside: &Outside) -> Result<Model> {
+        if !followers::has_followers(&events) {
+            return Model::of_nodes(events, outside);
+        }
+        let members = Model::of_nodes(followers::of_members(&events), outside)?;
+        let (events, first) = followers::of_all(events);
+        Ok(Model {
+            with_followers: Some((Box::new(Model::of_nodes(events, outside)?), first)),
+            ..members
+        })
+    }
+
+    fn of_nodes(events: Vec<Event>, outside: &Outside) -> Result<Model> {
         let mut model = Model::default();
         let Some(&Event::Start { format, seed, unix_ms, sees_faults }) = events.first() else {
             bail!("the history has no start");

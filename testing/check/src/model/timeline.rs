@@ -1,6 +1,6 @@
 //! What the faults did to each node, and when.
 
-use crate::history::{Fault, FaultKind, NodeId, Status, Time};
+use crate::history::{Fault, FaultKind, NodeId, SECOND, Status, Time};
 
 /// A node with one disk and one membership: the scope of the promises about "a node". It lasts through
 /// crashes and restarts, and ends only at a [`Loss`].
@@ -96,6 +96,18 @@ impl Timeline {
                 });
             }
         }
+        // A follower counts a setback just after it has made it.
+        let counts =
+            self.statuses_of(node).filter_map(|it| Some((it, it.following.as_ref()?.setbacks)));
+        for pair in Vec::from_iter(counts).windows(2).filter(|pair| pair[1].1 > pair[0].1) {
+            let status = pair[1].0;
+            losses.push(Loss {
+                from: status.since.saturating_sub(SECOND),
+                to: status.at,
+                kind: None,
+            });
+        }
+        losses.sort_by_key(|loss| loss.from);
         losses
     }
 

@@ -7,6 +7,7 @@
 mod decrees;
 pub(crate) mod disks;
 mod faults;
+mod followers;
 mod gap;
 mod losses;
 mod staged;
@@ -24,11 +25,12 @@ use meshrow_fleet::{Fleet, LinkSettings, Verb};
 use tokio::runtime::Runtime;
 
 pub use faults::Passing;
+pub use followers::OfFollowers;
 pub use losses::Lasting;
 pub use staged::{GRACE, Staged};
 
 use crate::{
-    history::{Event, Fault, FaultKind, NodeId},
+    history::{Event, FIRST_FOLLOWER, Fault, FaultKind, NodeId},
     record::{Load, Node, Recorder, Target},
 };
 
@@ -46,6 +48,9 @@ pub struct Schedule {
     /// Deal only these faults that cost a disk or a membership [default: all]
     #[arg(long, value_delimiter = ',', value_name = "FAULTS")]
     pub lasting: Vec<Lasting>,
+    /// Deal only these faults to followers [default: all]
+    #[arg(long, value_delimiter = ',', value_name = "FAULTS")]
+    pub of_followers: Vec<OfFollowers>,
     /// Start each round with a cut in which each side commits this many large transactions, and then break
     /// the snapshots that follow. With 20,000 rows in each, 15 need a snapshot and 40 make versions spill
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
@@ -96,6 +101,7 @@ struct Nemesis<'a> {
     /// Members whose retirement is not yet certain.
     retiring: Vec<String>,
     backups: BTreeMap<NodeId, disks::Image>,
+    followers: followers::Followers,
 }
 
 /// Records `fleet` under faults into the history `out`.
@@ -104,6 +110,8 @@ pub fn run(fleet: &Fleet, schedule: &Schedule, load: Load, out: &Path) -> Result
     let _entered = runtime.enter();
     let targets = fleet.nodes()?.iter().map(Target::from).collect();
     let recorder = runtime.block_on(Recorder::start(targets, load, out, true))?;
+    let followers = fleet.manifest()?.followers.iter().map(Target::from).collect();
+    runtime.block_on(recorder.add_followers(followers))?;
     eprintln!("recording with seed {}", recorder.seed);
     let mut nemesis = Nemesis {
         fleet,
@@ -118,6 +126,7 @@ pub fn run(fleet: &Fleet, schedule: &Schedule, load: Load, out: &Path) -> Result
         away: BTreeSet::new(),
         retiring: Vec::new(),
         backups: BTreeMap::new(),
+        followers: followers::Followers::new(&schedule.of_followers, recorder.seed),
     };
     let outcome = nemesis.rounds(schedule);
     runtime.block_on(recorder.finish(&nemesis.present()))?;
@@ -191,6 +200,7 @@ impl Nemesis<'_> {
                 let fault = passing.draw(&mut self.rng);
                 self.inflict(fault)?;
             }
+            self.trouble_a_follower()?;
             self.linger(500..3000);
             match self.rng.u8(..6) {
                 0 => self.heal()?,
@@ -211,6 +221,7 @@ impl Nemesis<'_> {
         for node in std::mem::take(&mut self.skewed) {
             self.fleet.skew(&self.names(&[node]), 0)?;
         }
+        self.revive_followers()?;
         self.revive()
     }
 
@@ -280,7 +291,10 @@ impl Nemesis<'_> {
     }
 
     fn node(&self, node: NodeId) -> Arc<Node> {
-        self.recorder.nodes()[node].clone()
+        match node.checked_sub(FIRST_FOLLOWER) {
+            Some(follower) => self.recorder.followers()[follower].clone(),
+            None => self.recorder.nodes()[node].clone(),
+        }
     }
 
     fn names(&self, nodes: &[NodeId]) -> String {

@@ -27,7 +27,7 @@ use serde_json::json;
 use tokio::{sync::RwLock, task::JoinSet, time::sleep};
 
 use crate::{
-    history::{Event, Id, Log, NodeId, SECOND, Status},
+    history::{Event, FIRST_FOLLOWER, Id, Log, NodeId, SECOND, Status},
     http::Http,
     workload::Workload,
 };
@@ -118,6 +118,17 @@ pub(crate) struct Node {
     pub on_strict: Mutex<Option<mpsc::Sender<()>>>,
 }
 
+impl Node {
+    fn new(id: NodeId, target: Target) -> Arc<Node> {
+        let (files, status, admitted, wants_large, on_strict) = Default::default();
+        Arc::new(Node { id, target, files, status, admitted, wants_large, on_strict })
+    }
+
+    pub fn is_follower(&self) -> bool {
+        self.id >= FIRST_FOLLOWER
+    }
+}
+
 pub(crate) struct Recorder {
     pub log: Log,
     pub http: Http,
@@ -128,6 +139,7 @@ pub(crate) struct Recorder {
     /// It runs the fleet, and so records every node.
     sees_faults: bool,
     nodes: Mutex<Vec<Arc<Node>>>,
+    followers: Mutex<Vec<Arc<Node>>>,
     tasks: Mutex<JoinSet<()>>,
     /// Clients hold it shared while they write, so holding it alone pauses writes.
     gate: RwLock<()>,
@@ -165,6 +177,7 @@ impl Recorder {
             first_size: targets.len(),
             sees_faults,
             nodes: Mutex::default(),
+            followers: Mutex::default(),
             tasks: Mutex::default(),
             gate: RwLock::new(()),
             stopping: AtomicBool::new(false),
@@ -200,6 +213,10 @@ impl Recorder {
             }
             sleep(Duration::from_millis(500)).await;
         }
+        self.await_tables(targets, deadline).await
+    }
+
+    async fn await_tables(&self, targets: &[Target], deadline: Instant) -> Result<()> {
         for target in targets {
             while let Err(failure) =
                 self.http.cell(&target.url, "", &self.workload.probe((0, 0), 0)).await
@@ -218,15 +235,7 @@ impl Recorder {
         let mut nodes = self.nodes.lock().unwrap();
         let Target { name, url, region, .. } = target.clone();
         self.log.add(Event::Node { name, url, region });
-        let node = Arc::new(Node {
-            id: nodes.len(),
-            target,
-            files: Mutex::default(),
-            status: Mutex::default(),
-            admitted: Mutex::default(),
-            wants_large: AtomicBool::new(false),
-            on_strict: Mutex::default(),
-        });
+        let node = Node::new(nodes.len(), target);
         nodes.push(node.clone());
         for client in 0..self.writers_per_node() {
             self.spawn(writer::run(self.clone(), node.clone(), client));
@@ -239,6 +248,26 @@ impl Recorder {
         node.id
     }
 
+    /// Starts their clients, once they have the tables.
+    pub async fn add_followers(self: &Arc<Self>, targets: Vec<Target>) -> Result<()> {
+        self.await_tables(&targets, Instant::now() + Duration::from_secs(90)).await?;
+        let mut followers = self.followers.lock().unwrap();
+        for target in targets {
+            self.log.add(Event::Follower { name: target.name.clone(), url: target.url.clone() });
+            let node = Node::new(FIRST_FOLLOWER + followers.len(), target);
+            followers.push(node.clone());
+            self.spawn(reader::run(self.clone(), node.clone()));
+            self.spawn(reader::watch_status(self.clone(), node.clone()));
+            self.spawn(subscriber::run(self.clone(), node));
+        }
+        Ok(())
+    }
+
+    pub fn followers(&self) -> Vec<Arc<Node>> {
+        self.followers.lock().unwrap().clone()
+    }
+
+    /// The members.
     pub fn nodes(&self) -> Vec<Arc<Node>> {
         self.nodes.lock().unwrap().clone()
     }
@@ -285,7 +314,7 @@ impl Recorder {
     /// Stops the clients, waits for the nodes to agree, and records what they hold.
     pub async fn finish(&self, nodes: &[Arc<Node>]) -> Result<()> {
         let paused = self.gate.write().await;
-        settle::run(self, nodes, true).await;
+        settle::run(self, &[nodes, &self.followers()].concat(), true).await;
         if self.load.claim_rate > 0.0 {
             claimer::read_all(self, nodes).await;
         }
@@ -299,7 +328,7 @@ impl Recorder {
     /// Pauses writes until the nodes agree, and says whether they did.
     pub async fn settle(&self, nodes: &[Arc<Node>]) -> bool {
         let _paused = self.gate.write().await;
-        settle::run(self, nodes, false).await
+        settle::run(self, &[nodes, &self.followers()].concat(), false).await
     }
 }
 

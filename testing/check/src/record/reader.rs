@@ -48,7 +48,12 @@ pub async fn run(recorder: Arc<Recorder>, node: Arc<Node>) {
             true => recorder.tokens.any(&mut tokens),
             false => None,
         };
-        if via == Via::Http && serving && after.is_none() && tokens.u8(..12) == 0 {
+        if via == Via::Http
+            && serving
+            && after.is_none()
+            && !node.is_follower()
+            && tokens.u8(..12) == 0
+        {
             let strict = tokens.f64() < 2.5 * recorder.load.strict_share;
             via = if strict { Via::StrictWrite } else { Via::Write };
         }

@@ -8,6 +8,7 @@ mod decoders;
 mod dependencies;
 mod doubles;
 mod eviction;
+mod followers;
 mod forks;
 mod histories;
 mod holders;

@@ -18,6 +18,7 @@ const MAX_NAMED_PEERS: usize = 60;
 const MAX_TABLES: usize = 50;
 
 pub(super) fn render(status: &Status, sizes: Option<&Sizes>) -> String {
+    let role = if status.following.is_some() { "Follower " } else { "Member " };
     let page = html! {
         (DOCTYPE)
         html lang="en" {
@@ -35,14 +36,16 @@ pub(super) fn render(status: &Status, sizes: Option<&Sizes>) -> String {
                 section #verdicts { (verdicts::verdicts(status)) }
                 section #notes { (verdicts::notes(status)) }
                 dl #figures { (figures(status)) }
-                section #lag { h2 { "Lag into this node" } (chart::lag(&status.lag)) }
-                section #regions {
-                    h2 { "Regions" small { "with the mean lag from each to this node" } }
-                    div.regions { @for region in &status.regions { (tile(region, status)) } }
+                @if status.following.is_none() {
+                    section #lag { h2 { "Lag into this node" } (chart::lag(&status.lag)) }
+                    section #regions {
+                        h2 { "Regions" small { "with the mean lag from each to this node" } }
+                        div.regions { @for region in &status.regions { (tile(region, status)) } }
+                    }
                 }
                 section #tables { @if let Some(sizes) = sizes { (tables(sizes)) } }
                 footer #footer {
-                    @if status.format > 0 { "Member " (status.member) " of fleet " (status.fleet) " · " }
+                    @if status.format > 0 { (role) (status.member) " of fleet " (status.fleet) " · " }
                     "Give commands " code { (url()) } " · "
                     a href="v1/status" { "JSON" } " · " a href="metrics" { "metrics" }
                 }
@@ -88,10 +91,11 @@ fn figures(status: &Status) -> Markup {
         _ => ("p99 lag".into(), "–".into()),
     };
     let places = usize::from(status.rows_per_second > 0. && status.rows_per_second < 10.);
-    let figures = [
+    let behind = stale.unwrap_or_else(|| "unknown".into());
+    let mut figures = vec![
         ("nodes up", format!("{up} of {}", 1 + status.peers.len())),
         (lag_label.as_str(), lag),
-        ("behind most voters by up to", stale.unwrap_or_else(|| "unknown".into())),
+        ("behind most voters by up to", behind.clone()),
         ("row changes a second", format!("{:.places$}", status.rows_per_second)),
         ("backlog", status.backlog.to_string()),
         ("delete markers", status.markers.to_string()),
@@ -101,6 +105,15 @@ fn figures(status: &Status) -> Markup {
         ),
         ("database", size(status.counters.db_bytes)),
     ];
+    if let Some(following) = &status.following {
+        figures = vec![
+            ("behind most voters by up to", behind),
+            ("received", size(following.bytes_in)),
+            ("comparisons", following.comparisons.to_string()),
+            ("database", size(status.counters.db_bytes)),
+        ];
+    }
+    figures.extend((status.followers > 0).then(|| ("followers", status.followers.to_string())));
     html! { @for (label, figure) in figures { div { dt { (label) } dd { (figure) } } } }
 }
 

@@ -2,7 +2,7 @@
 
 use maud::{Markup, html};
 use meshrow_api::words::{count, span};
-use meshrow_api::{State, Status};
+use meshrow_api::{Following, State, Status};
 
 /// A longer list would push the rest off the screen.
 const MAX_NAMES: usize = 40;
@@ -10,9 +10,13 @@ const MAX_NAMES: usize = 40;
 type Verdict = (&'static str, String);
 
 pub(super) fn verdicts(status: &Status) -> Markup {
+    let first = match &status.following {
+        Some(following) => ("This follower", of_link(following)),
+        None => ("The fleet", of_fleet(status)),
+    };
     html! {
         div.verdicts {
-            @for (subject, (tone, text)) in [("The fleet", of_fleet(status)), ("This node", of_node(status))] {
+            @for (subject, (tone, text)) in [first, ("This node", of_node(status))] {
                 p.note.(tone) { b { (subject) } (text) }
             }
         }
@@ -78,6 +82,15 @@ fn of_node(status: &Status) -> Verdict {
     let reason =
         status.reason.as_ref().map(|reason| format!(": {}", without_force(reason, status)));
     (tone, what + &reason.unwrap_or_default())
+}
+
+fn of_link(following: &Following) -> Verdict {
+    let tone = match following.upstream {
+        _ if following.paused => "slow",
+        Some(_) => "good",
+        None => "bad",
+    };
+    (tone, format!("It {}", following.activity()))
 }
 
 fn of_fleet(status: &Status) -> Verdict {

@@ -1,0 +1,279 @@
+//! Followers, on real processes.
+
+mod faults;
+mod grants;
+mod holding_back;
+
+use std::ops::Deref;
+use std::path::PathBuf;
+
+use meshrow_fleet::{Fleet, Options};
+use rusqlite::{Connection, OpenFlags};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::harness::{BINARY, Http, ITEMS, eventually, numbers};
+use crate::joining::mark_of;
+use crate::live::open;
+use crate::process::meshrow;
+
+/// Members in one region, and followers whose settings are in a file.
+struct Site {
+    fleet: Fleet,
+    dir: TempDir,
+}
+
+impl Site {
+    /// With the table [`ITEMS`] everywhere.
+    fn up(members: usize, followers: usize) -> Self {
+        let site = Self::with(tempfile::tempdir().unwrap(), (members, followers), "", &[]);
+        let token = site.at("n0").migrate(ITEMS).token();
+        site.await_followers(&token);
+        site
+    }
+
+    fn with(
+        dir: TempDir,
+        (members, followers): (usize, usize),
+        settings: &str,
+        flags: &[&str],
+    ) -> Self {
+        let mut options = Options::new(BINARY, dir.path().join("fleet")).size(members, 1);
+        let config = dir.path().join("follower.toml");
+        std::fs::write(&config, settings).unwrap();
+        (options.followers, options.follower_args) =
+            (Some(followers), vec![format!("--config={}", config.display())]);
+        options.node_args = flags.iter().map(|&it| it.into()).collect();
+        Self { fleet: Fleet::up(options).unwrap(), dir }
+    }
+
+    /// For each follower's next start.
+    fn configure(&self, settings: &str) {
+        std::fs::write(self.dir.path().join("follower.toml"), settings).unwrap();
+    }
+
+    fn at(&self, name: &str) -> Http {
+        Http::new(&self.node(name).unwrap().http)
+    }
+
+    fn file(&self, name: &str) -> PathBuf {
+        self.node(name).unwrap().dir.join("data.db")
+    }
+
+    fn read_file(&self, name: &str, sql: &str) -> rusqlite::Result<i64> {
+        let conn = Connection::open_with_flags(self.file(name), OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        conn.query_row(sql, [], |row| row.get(0))
+    }
+
+    fn await_followers(&self, token: &str) {
+        for follower in self.manifest().unwrap().followers {
+            Http::new(&follower.http).rows_after(token, "SELECT 1");
+        }
+    }
+
+    /// Starts it, and waits only until it listens.
+    fn launch(&self, name: &str) -> Http {
+        self.run(meshrow_fleet::Verb::Start { names: name.into(), wait: Default::default() })
+            .unwrap();
+        let node = self.at(name);
+        eventually("it listens", || node.get("/v1/status").status != 0);
+        node
+    }
+
+    #[track_caller]
+    fn assert_equal(&self, token: &str, member: &str, followers: &[&str]) {
+        self.await_followers(token);
+        for follower in followers {
+            assert_eq!(
+                self.at(follower).get("/v1/digest").ok(),
+                self.at(member).get("/v1/digest").ok()
+            );
+        }
+    }
+}
+
+impl Deref for Site {
+    type Target = Fleet;
+
+    fn deref(&self) -> &Fleet {
+        &self.fleet
+    }
+}
+
+fn following(node: &Http) -> Value {
+    node.status()["following"].clone()
+}
+
+fn fill(node: &Http, rows: u64) -> String {
+    node.write(&format!("{} INSERT INTO items SELECT i, hex(randomblob(50)) FROM n", numbers(rows)))
+        .token()
+}
+
+#[test]
+fn a_chain_of_followers_has_a_members_reads_and_is_no_member() {
+    let site = Site::up(1, 2);
+    let (member, first, last) = (site.at("n0"), site.at("f0"), site.at("f1"));
+    let (_, mut events) =
+        open(&last, "/v1/subscriptions?skip_rows=true", Some("SELECT * FROM items"));
+    let token = member.write("INSERT INTO items VALUES (1, 'a')").token();
+    assert_eq!(last.rows_after(&token, "SELECT * FROM items"), json!([[1, "a"]]));
+    assert_eq!(events.find_map(|it| it.get("change").cloned()).unwrap()[2], json!([1, "a"]));
+    assert_eq!(site.read_file("f1", "SELECT count(*) FROM items"), Ok(1));
+    assert_eq!(last.rows("SELECT name, self FROM meshrow_members"), json!([["n0", 0]]));
+
+    // Its tokens name the fleet's writes.
+    let reply = last.query("", "SELECT 1");
+    let own = reply.body.lines().last().unwrap().parse::<Value>().unwrap()["eoq"]["token"].clone();
+    assert_eq!(
+        member.rows_after(own.as_str().unwrap(), "SELECT count(*) FROM items"),
+        json!([[1]])
+    );
+
+    last.write("DELETE FROM items").refused(403, "forbidden", "follower");
+    last.migrate("DROP TABLE items").refused(403, "forbidden", "follower");
+    for path in ["/v1/history", "/v1/changes", "/v1/backup", "/v1/members", "/v1/verify"] {
+        last.get(path).refused(403, "forbidden", "follower");
+    }
+    member.post("/v1/follow/pause", "").refused(409, "conflict", "member");
+    member.post("/v1/follow", "junk").refused(400, "bad_request", "malformed");
+    assert_eq!(member.members().len(), 1);
+    assert!(!site.node("f0").unwrap().dir.join("secret").exists());
+    eventually("it follows the first", || following(&last)["upstream"].to_string().contains("#f0"));
+    assert_eq!(
+        (first.status()["followers"].clone(), last.get("/v1/health?max_stale=60").status),
+        (json!(1), 200)
+    );
+    assert!(last.get("/metrics").body.contains("meshrow_following 1"));
+    assert!(last.get("/").body.contains("#f0"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_postgres_port_reads_and_says_that_it_is_read_only() {
+    let site = Site::up(1, 1);
+    site.await_followers(&site.at("n0").write("INSERT INTO items VALUES (7, 'a')").token());
+    let url = site.node("f0").unwrap().pg;
+    let (client, connection) = tokio_postgres::connect(&url, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client
+        .batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM items; COMMIT")
+        .await
+        .unwrap();
+    assert_eq!(client.query_one("SELECT id FROM items", &[]).await.unwrap().get::<_, i64>(0), 7);
+    for sql in
+        ["DELETE FROM items", "BEGIN; DELETE FROM items", "CREATE TABLE t (k int PRIMARY KEY)"]
+    {
+        let error = client.batch_execute(sql).await.unwrap_err();
+        assert_eq!(error.code().map(|it| it.code()), Some("25006"), "{sql}: {error:?}");
+        client.batch_execute("ROLLBACK").await.unwrap();
+    }
+}
+
+#[test]
+fn keys_of_every_kind_stay_equal_through_streams_and_comparisons() {
+    let site = Site::up(1, 2);
+    let (member, mut rng) = (site.at("n0"), fastrand::Rng::with_seed(meshrow_seeds::seed(0)));
+    let tables = [
+        "a (k TEXT COLLATE NOCASE, j, v, w, PRIMARY KEY (k, j DESC))",
+        "b (k, j TEXT, v, w, n AS (length(v)) STORED, PRIMARY KEY (j COLLATE RTRIM DESC, k))",
+        "\"c \"\" d\" (k ANY, j ANY, v ANY, w ANY, PRIMARY KEY (k DESC, j DESC)) STRICT",
+    ];
+    tables.iter().for_each(|it| _ = member.migrate(&format!("CREATE TABLE {it}")).ok());
+    member.migrate("CREATE INDEX by_v ON a (v, k)").ok();
+    let value = |salt: u8| {
+        format!(
+            "CASE (i / {salt}) % 6 WHEN 0 THEN i % 9 WHEN 1 THEN i % 9 + 0.5 WHEN 2 THEN char(65 + i % 9) \
+             WHEN 3 THEN char(97 + i % 9) WHEN 4 THEN CAST(i % 9 AS BLOB) ELSE char(97 + i % 9, 32) END"
+        )
+    };
+    for round in 0..6 {
+        // Every other round is found by comparing.
+        if round % 2 == 1 {
+            site.kill("f0").unwrap();
+        }
+        for table in ["a", "b", "\"c \"\" d\""] {
+            let (k, j, part) = (value(rng.u8(1..40)), value(rng.u8(1..40)), rng.u8(2..9));
+            let insert = format!(
+                "{} REPLACE INTO {table} (k, j, v, w) SELECT {k}, {j}, {}, NULL FROM n",
+                numbers(900),
+                value(part)
+            );
+            member.write(&insert).ok();
+            member
+                .write(&format!(
+                    "UPDATE {table} SET w = {round} * 1.0 WHERE unicode(j) % {part} = 0"
+                ))
+                .ok();
+            member
+                .write(&format!("DELETE FROM {table} WHERE (unicode(k) + unicode(j)) % {part} = 1"))
+                .ok();
+        }
+        let token = member
+            .write("UPDATE a SET k = upper(k) WHERE w IS NULL AND typeof(k) = 'text'")
+            .token();
+        site.start("f0").unwrap();
+        site.assert_equal(&token, "n0", &["f0", "f1"]);
+    }
+}
+
+#[test]
+fn schema_changes_come_whole_and_fetch_no_row_again() {
+    let site = Site::up(1, 2);
+    let (member, follower) = (site.at("n0"), site.at("f0"));
+    site.await_followers(&fill(&member, 20_000));
+    let fetched = || following(&follower)["bytes_in"].as_u64().unwrap();
+    let before = fetched();
+    assert!(before > 1_000_000);
+    for ddl in [
+        "ALTER TABLE items ADD COLUMN rank INT DEFAULT 3",
+        "CREATE INDEX by_rank ON items (rank, value)",
+        "CREATE VIEW ranked AS SELECT id FROM items WHERE rank > 2",
+        "ALTER TABLE items RENAME COLUMN value TO body",
+        "ALTER TABLE items ADD COLUMN spare TEXT",
+        "ALTER TABLE items RENAME TO things",
+        "ALTER TABLE things DROP COLUMN spare",
+        "DROP INDEX by_rank",
+    ] {
+        site.assert_equal(&member.migrate(ddl).token(), "n0", &["f0", "f1"]);
+        assert_eq!(site.at("f1").get("/v1/schema").ok(), member.get("/v1/schema").ok());
+    }
+    assert!(fetched() - before < 200_000, "{}", fetched() - before);
+    member.migrate("DROP VIEW ranked").ok();
+    site.assert_equal(&member.migrate("DROP TABLE things").token(), "n0", &["f0", "f1"]);
+    follower.query("", "SELECT * FROM things").refused(400, "bad_sql", "no such table");
+}
+
+#[test]
+fn a_transaction_too_large_for_a_batch_is_shown_whole() {
+    let site = Site::up(1, 2);
+    let (member, last) = (site.at("n0"), site.at("f1"));
+    let comparisons = following(&site.at("f0"))["comparisons"].as_u64();
+    let token = std::thread::scope(|scope| {
+        let writing = scope.spawn(|| fill(&member, 200_000));
+        eventually("it has them", || {
+            let count = last.count();
+            assert!(count == 0 || count == 200_000, "{count}");
+            count > 0
+        });
+        writing.join().unwrap()
+    });
+    site.assert_equal(&token, "n0", &["f0", "f1"]);
+    assert!(following(&site.at("f0"))["comparisons"].as_u64() > comparisons);
+}
+
+#[test]
+fn a_directory_is_a_members_or_a_followers_for_good() {
+    let site = Site::up(1, 1);
+    site.stop("f0,n0").unwrap();
+    let complaint = |verb, name, flags: &[&str]| {
+        let output = meshrow(verb, &site.node(name).unwrap().dir, flags).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(complaint("node", "f0", &[]).contains("belongs to a follower"));
+    assert!(complaint("init", "f0", &["--from-existing"]).contains("belongs to a follower"));
+    assert!(
+        complaint("node", "n0", &["--follow", &site.at("f0").url]).contains("belongs to a member")
+    );
+    assert!(complaint("node", "f0", &["--follow=ftp://here"]).contains("not a node's URL"));
+    assert!(complaint("node", "n0", &["--delay=5m"]).contains("only a follower"));
+}

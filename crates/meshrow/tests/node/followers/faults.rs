@@ -1,0 +1,263 @@
+//! Followers whose upstreams, links, disks and machines fail.
+
+use std::fs;
+
+use meshrow_fleet::Cut;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use serde_json::json;
+
+use super::{Site, fill, following, mark_of};
+use crate::damage::flip_in;
+use crate::harness::{Http, eventually, numbers};
+
+fn warns(node: &Http, words: &str) {
+    eventually("it warns", || node.status()["warnings"].to_string().contains(words));
+}
+
+fn copy(from: &std::path::Path, to: &std::path::Path) {
+    let _ = fs::remove_dir_all(to);
+    assert!(
+        std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success()
+    );
+}
+
+#[test]
+fn it_resumes_from_another_upstream_with_only_what_changed_though_the_fleet_has_pruned() {
+    let site = Site::up(2, 1);
+    let (member, token) = (site.at("n1"), fill(&site.at("n0"), 50_000));
+    site.await_followers(&token);
+    site.stop("f0").unwrap();
+    member.write_with(&format!("after={token}"), "DELETE FROM items WHERE id % 2500 = 0").ok();
+    let token = member.write("UPDATE items SET value = 0 WHERE id % 2500 = 7").token();
+    eventually("the deletes are pruned", || member.status()["markers"] == 0);
+    site.kill("n0").unwrap();
+    site.start("f0").unwrap();
+    site.assert_equal(&token, "n1", &["f0"]);
+    let fetched = following(&site.at("f0"))["bytes_in"].as_u64().unwrap();
+    assert!(fetched < 100_000, "{fetched} bytes for 40 rows of 50,000");
+}
+
+/// The follower has shown a row that only `n0` has, and that one is down.
+fn site_with_a_lone_write() -> (Site, Http) {
+    let site = Site::up(3, 1);
+    let follower = site.at("f0");
+    eventually("every seat is filled", || {
+        site.at("n1").members().iter().all(|it| it["voter"] == true)
+    });
+    eventually("it follows the first", || {
+        following(&follower)["upstream"].to_string().contains("#n0")
+    });
+    site.partition("n0,f0").unwrap();
+    site.await_followers(&site.at("n0").write("INSERT INTO items VALUES (1, 'lone')").token());
+    site.kill("n0").and_then(|_| site.heal()).unwrap();
+    site.at("n1").write("INSERT INTO items VALUES (2, 'later')").ok();
+    warns(&follower, "lacks writes that the follower has shown");
+    assert_eq!(follower.rows("SELECT id FROM items"), json!([[1]]));
+    (site, follower)
+}
+
+#[test]
+fn it_stays_stale_rather_than_go_back_also_after_a_crash() {
+    let (site, follower) = site_with_a_lone_write();
+    site.kill("f0").and_then(|_| site.start("f0")).unwrap();
+    warns(&follower, "lacks writes that the follower has shown");
+    assert_eq!(follower.rows("SELECT id FROM items"), json!([[1]]));
+    follower.get("/v1/health?max_stale=60").refused(503, "not_ready", "may lack recent writes");
+    site.start("n0").unwrap();
+    eventually("it has both", || follower.count() == 2);
+    assert_eq!(following(&follower)["setbacks"], 0);
+}
+
+#[test]
+fn it_goes_back_and_says_so_once_it_is_rewound_or_the_fleet_gives_the_write_up() {
+    for (node, path) in
+        [("f0", "/v1/follow/rewind"), ("n1", "/v1/members/n0/retire?disk_lost=true")]
+    {
+        let (site, follower) = site_with_a_lone_write();
+        let (_, mut events) = crate::live::open(
+            &follower,
+            "/v1/subscriptions?token=false",
+            Some("SELECT * FROM items"),
+        );
+        eventually("the order is taken", || site.at(node).post(path, "").status == 200);
+        eventually("it has the fleet's rows", || {
+            follower.rows("SELECT id FROM items") == json!([[2]])
+        });
+        warns(&follower, "has gone back");
+        assert!(events.any(|it| it["error"].to_string().contains("gone back")));
+        site.kill("f0").and_then(|_| site.start("f0")).unwrap();
+        assert_eq!(following(&follower)["setbacks"], 1);
+    }
+}
+
+#[test]
+fn it_refuses_another_fleets_rows() {
+    let site = Site::up(1, 1);
+    let follower = site.at("f0");
+    site.await_followers(&site.at("n0").write("INSERT INTO items VALUES (1, 0)").token());
+    site.wipe("n0").unwrap();
+    let token = site.at("n0").migrate("CREATE TABLE others (name TEXT PRIMARY KEY)").token();
+    warns(&follower, "another fleet");
+    assert_eq!(follower.count(), 1);
+    follower.post("/v1/follow/rewind", "").ok();
+    site.assert_equal(&token, "n0", &["f0"]);
+}
+
+#[test]
+fn cut_off_it_serves_after_a_restart_and_after_a_boot_only_with_a_trusted_disk() {
+    let site = Site::up(1, 1);
+    let (member, follower, count) = (site.at("n0"), site.at("f0"), "SELECT count(*) FROM items");
+    site.await_followers(&member.write("INSERT INTO items VALUES (1, 0)").token());
+    let mark = mark_of(&follower);
+    site.partition("f0").unwrap();
+    member.write("INSERT INTO items VALUES (2, 0)").ok();
+    eventually("it is stale", || follower.get("/v1/health?max_stale=1").status == 503);
+    site.kill("f0").and_then(|_| site.start("f0")).unwrap();
+    assert_eq!((follower.count(), site.read_file("f0", count)), (1, Ok(1)));
+    assert_eq!(follower.rows("SELECT name, alive FROM meshrow_members"), json!([["n0", null]]));
+
+    site.kill("f0").unwrap();
+    fs::remove_file(&mark).unwrap();
+    for _ in 0..2 {
+        warns(&site.launch("f0"), "cannot follow");
+        follower.query("", count).refused(503, "not_ready", "catch up");
+        assert!(site.read_file("f0", count).is_err());
+        site.kill("f0").unwrap();
+    }
+    site.configure("trust_disk = true");
+    site.start("f0").unwrap();
+    assert_eq!(follower.count(), 1);
+
+    site.configure("");
+    site.kill("f0").unwrap();
+    fs::remove_file(&mark).unwrap();
+    site.heal().and_then(|_| site.start("f0")).unwrap();
+    assert_eq!((follower.count(), site.read_file("f0", count)), (2, Ok(2)));
+}
+
+#[test]
+fn an_old_image_waits_until_it_has_caught_up_even_with_a_trusted_disk() {
+    let site = Site::up(1, 1);
+    let (member, dir, image) =
+        (site.at("n0"), site.node("f0").unwrap().dir, site.dir.path().join("image"));
+    site.await_followers(&member.write("INSERT INTO items VALUES (1, 0)").token());
+    site.kill("f0").unwrap();
+    copy(&dir, &image);
+    site.start("f0").unwrap();
+    site.await_followers(&member.write("DELETE FROM items").token());
+    site.kill("f0").and_then(|_| site.kill("n0")).unwrap();
+    copy(&image, &dir);
+    site.configure("trust_disk = true");
+    let follower = site.launch("f0");
+    warns(&follower, "cannot follow");
+    follower.query("", "SELECT * FROM items").refused(503, "not_ready", "catch up");
+    site.start("n0,f0").unwrap();
+    assert_eq!(follower.count(), 0);
+}
+
+/// A power cut may take every commit that the file has not synced.
+#[test]
+fn its_log_brings_back_all_that_it_has_shown() {
+    let site = Site::up(1, 1);
+    let (member, dir, image) =
+        (site.at("n0"), site.node("f0").unwrap().dir, site.dir.path().join("image"));
+    site.await_followers(&fill(&member, 100));
+    site.stop("f0").unwrap();
+    copy(&dir, &image);
+    site.start("f0").unwrap();
+    for sql in [
+        "UPDATE items SET value = 1",
+        "DELETE FROM items WHERE id > 5",
+        "UPDATE items SET value = id",
+    ] {
+        site.await_followers(&member.write(sql).token());
+    }
+    site.kill("f0").and_then(|_| site.kill("n0")).unwrap();
+    copy(&dir.join("log"), &image.join("log"));
+    copy(&image, &dir);
+    site.start("f0").unwrap();
+    assert_eq!(site.at("f0").rows("SELECT count(*), sum(value) FROM items"), json!([[5, 15]]));
+}
+
+#[test]
+fn it_leaves_an_upstream_that_is_cut_off_or_frozen() {
+    let site = Site::up(3, 1);
+    let follower = site.at("f0");
+    eventually("every seat is filled", || {
+        site.at("n1").members().iter().all(|it| it["voter"] == true)
+    });
+    site.cut(Cut { from: vec!["n0".into()], to: vec!["n1".into(), "n2".into()], one_way: false })
+        .unwrap();
+    site.await_followers(&site.at("n1").write("INSERT INTO items VALUES (1, 0)").token());
+    eventually("it follows the second", || {
+        following(&follower)["upstream"].to_string().contains("#n1")
+    });
+    site.heal().unwrap();
+    site.await_followers(&site.at("n2").write("INSERT INTO items VALUES (2, 0)").token());
+    eventually("the third has all", || site.at("n2").count() == 2);
+    site.pause("n1").unwrap();
+    site.await_followers(&site.at("n2").write("INSERT INTO items VALUES (3, 0)").token());
+    assert_eq!(follower.count(), 3);
+}
+
+#[test]
+fn a_stalled_follower_loses_its_place_and_holds_up_no_other() {
+    let site = Site::with(tempfile::tempdir().unwrap(), (1, 2), "", &["--memory-mb=256"]);
+    let member = site.at("n0");
+    site.await_followers(&member.migrate(crate::harness::ITEMS).token());
+    eventually("the last follows the first", || site.at("f0").status()["followers"] == 1);
+    let comparisons = |name| following(&site.at(name))["comparisons"].as_u64().unwrap();
+    let before = ["f0", "f1"].map(comparisons);
+    site.pause("f1").unwrap();
+    // Several times what the ring and the sockets hold.
+    let rewrite = format!("{} REPLACE INTO items SELECT i, randomblob(10000) FROM n", numbers(100));
+    let tokens = (0..40).map(|_| member.write(&rewrite).token());
+    let token =
+        tokens.inspect(|token| _ = site.at("f0").rows_after(token, "SELECT 1")).last().unwrap();
+    site.resume("f1").unwrap();
+    site.assert_equal(&token, "n0", &["f0", "f1"]);
+    assert!(comparisons("f1") > before[1]);
+    assert!(following(&site.at("f1"))["bytes_in"].as_u64().unwrap() < 30_000_000);
+}
+
+#[test]
+fn a_damaged_file_is_copied_again_and_never_answered_from() {
+    let site = Site::up(1, 1);
+    let (member, follower) = (site.at("n0"), site.at("f0"));
+    fill(&member, 1000);
+    let token = member.write("UPDATE items SET value = 'to be damaged' WHERE id = 500").token();
+    site.await_followers(&token);
+    site.stop("f0").unwrap();
+    flip_in(&site.file("f0"), b"to be damaged", 0, 1);
+    site.start("f0").unwrap();
+    assert_eq!(follower.rows("SELECT value FROM items WHERE id = 500"), json!([["to be damaged"]]));
+
+    site.stop("f0").and_then(|_| site.start("f0")).unwrap();
+    flip_in(&site.file("f0"), b"to be damaged", 0, 1);
+    eventually("it has copied the rows again", || {
+        assert!(
+            !follower.query("", "SELECT value FROM items WHERE id = 500").body.contains("uo be")
+        );
+        follower.status()["counters"]["snapshots_installed"] == 1
+    });
+    follower.await_health();
+    site.assert_equal(&token, "n0", &["f0"]);
+}
+
+#[test]
+fn with_a_full_disk_it_goes_on_answering_and_later_catches_up() {
+    let site = Site::up(1, 1);
+    let (member, follower) = (site.at("n0"), site.at("f0"));
+    site.await_followers(&member.write("INSERT INTO items VALUES (0, 0)").token());
+    let pid = Pid::from_raw(site.node("f0").unwrap().pid.unwrap() as i32);
+    let limit_files =
+        |bytes| prlimit(pid, Resource::Fsize, Rlimit { current: bytes, maximum: None }).unwrap();
+    limit_files(Some(0));
+    let token = fill(&member, 100);
+    eventually("it says why", || {
+        follower.status()["reason"].to_string().contains("storage failed")
+    });
+    assert_eq!(follower.count(), 1);
+    limit_files(None);
+    site.assert_equal(&token, "n0", &["f0"]);
+}

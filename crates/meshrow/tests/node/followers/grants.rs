@@ -1,0 +1,131 @@
+//! A follower has just the tables that its token may read.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use super::Site;
+use crate::grants::{As, TAIL};
+use crate::harness::{eventually, numbers};
+
+const SCHEMA: [&str; 6] = [
+    "CREATE TABLE routes (id INT PRIMARY KEY, host TEXT)",
+    "CREATE TABLE certs (id INT PRIMARY KEY, private_key TEXT)",
+    "CREATE TABLE bills (id INT PRIMARY KEY, amount TEXT)",
+    "CREATE INDEX by_key ON certs (private_key)",
+    "CREATE VIEW hosts AS SELECT host FROM routes",
+    "CREATE VIEW billed AS SELECT host FROM routes JOIN bills USING (id)",
+];
+
+fn tokens(grant: &str) -> String {
+    format!("ops admin ops{TAIL}\nedge read edge{TAIL} read={grant}\n")
+}
+
+/// All nodes read one tokens file.
+fn site(followers: usize) -> Site {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("tokens"), tokens("routes,certs")).unwrap();
+    let flag = format!("--tokens-file={}", dir.path().join("tokens").display());
+    let site = Site::with(dir, (1, followers), &format!("access_token = 'edge{TAIL}'"), &[&flag]);
+    As(&site.at("n0"), "ops").post("/v1/migrations?timeout=60", json!(SCHEMA)).ok();
+    site
+}
+
+/// Adds rows to every table, and gives a query that waits for them.
+fn write(site: &Site, first: u64) -> String {
+    let insert = |(table, mark)| {
+        format!("{} INSERT INTO {table} SELECT {first} + i, '{mark}-' || i FROM n", numbers(2000))
+    };
+    let statements =
+        [("routes", "HOSTNAME"), ("certs", "SECRETKEY"), ("bills", "AMOUNTDUE")].map(insert);
+    format!(
+        "/v1/queries?timeout=60&after={}",
+        As(&site.at("n0"), "ops").post("/v1/transactions", json!(statements)).token()
+    )
+}
+
+fn reload(site: &Site, name: &str, tokens: &str) {
+    fs::write(site.dir.path().join("tokens"), tokens).unwrap();
+    kill_process(Pid::from_raw(site.node(name).unwrap().pid.unwrap() as i32).unwrap(), Signal::HUP)
+        .unwrap();
+}
+
+/// The files under a directory that have these bytes.
+fn holders(dir: &Path, text: &str) -> String {
+    let found = std::process::Command::new("grep").args(["-rla", text]).arg(dir).output().unwrap();
+    String::from_utf8(found.stdout).unwrap()
+}
+
+#[test]
+fn no_byte_of_another_table_reaches_it_or_stays_once_its_grant_is_narrowed() {
+    let site = site(1);
+    let (node, dir) = (site.at("f0"), site.node("f0").unwrap().dir);
+    let follower = As(&node, "ops");
+    follower.post(&write(&site, 0), json!("SELECT 1")).rows();
+    assert_eq!(
+        follower.post(&write(&site, 5000), json!("SELECT count(*) FROM hosts")).rows(),
+        json!([[4000]])
+    );
+    for name in ["bills", "billed"] {
+        follower.query(&format!("SELECT * FROM {name}")).refused(400, "bad_sql", "no such table");
+    }
+    assert_eq!(holders(&dir, "AMOUNTDUE\\|bills\\|billed"), "");
+    // Freed pages would keep their rows.
+    As(&site.at("n0"), "ops").write("DELETE FROM certs WHERE id % 1000 < 500").ok();
+    site.stop("f0").and_then(|_| site.start("f0")).unwrap();
+    assert_ne!(holders(&dir, "SECRETKEY"), "");
+
+    reload(&site, "n0", &tokens("routes"));
+    eventually("the table goes", || follower.query("SELECT * FROM certs").status == 400);
+    assert_eq!(
+        follower.post(&write(&site, 10_000), json!("SELECT count(*) FROM routes")).rows(),
+        json!([[6000]])
+    );
+    eventually("its file has none of it", || {
+        !holders(&dir, "SECRETKEY\\|private_key").contains("data.db\n")
+    });
+    site.stop("f0").unwrap();
+    assert_eq!(holders(&dir, "SECRETKEY\\|private_key"), "");
+
+    reload(&site, "n0", &tokens("routes,bills"));
+    site.start("f0").unwrap();
+    eventually("it gets the other", || {
+        follower.query("SELECT count(*) FROM billed").body.contains("6000")
+    });
+}
+
+#[test]
+fn a_revoked_token_ends_an_open_stream_and_a_new_one_needs_no_restart() {
+    let site = site(1);
+    let (member, node) = (site.at("n0"), site.at("f0"));
+    let follower = As(&node, "ops");
+    follower.post(&write(&site, 0), json!("SELECT 1")).rows();
+    let rotated = tokens("routes,certs").replace("read edge", "read next");
+    reload(&site, "n0", &rotated);
+    eventually("it is refused", || follower.get("/v1/status").body.contains("needs a valid token"));
+    let after = write(&site, 5000);
+    assert_eq!(As(&member, "ops").get("/v1/status").ok()["followers"], 0);
+    assert_eq!(follower.query("SELECT count(*) FROM routes").rows(), json!([[2000]]));
+
+    site.configure(&format!("access_token = 'next{TAIL}'"));
+    reload(&site, "f0", &rotated);
+    assert_eq!(follower.post(&after, json!("SELECT count(*) FROM routes")).rows(), json!([[4000]]));
+    As(&node, "next").post("/v1/follow/pause", json!(null)).refused(403, "forbidden", "admin");
+}
+
+#[test]
+fn it_keeps_a_table_rather_than_follow_a_follower_that_lacks_it() {
+    let site = site(2);
+    let (first, node) = (site.at("f0"), site.at("f1"));
+    let last = As(&node, "ops");
+    last.post(&write(&site, 0), json!("SELECT 1")).rows();
+    site.stop("f1").unwrap();
+    // The first follower goes on by the file as it was.
+    reload(&site, "n0", &tokens("routes"));
+    eventually("the table goes", || As(&first, "ops").query("SELECT * FROM certs").status == 400);
+    site.kill("n0").and_then(|_| site.start("f1")).unwrap();
+    eventually("it is refused", || last.get("/v1/status").body.contains("does not itself follow"));
+    assert_eq!(last.query("SELECT count(*) FROM certs").rows(), json!([[2000]]));
+}

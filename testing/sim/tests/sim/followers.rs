@@ -1,0 +1,67 @@
+//! Followers, and how they compare their rows with an upstream's.
+
+use meshrow_core::follow::{self, Answer, Answers, Ask, Tree};
+use meshrow_core::rows::Value;
+use meshrow_sim::followers::table::{COLUMNS, MapTable, Rows};
+use meshrow_sim::followers::{self, Counts};
+
+#[test]
+fn every_history_keeps_the_promises() {
+    let mut total = Counts::new();
+    for seed in meshrow_seeds::range(0..100) {
+        let counts =
+            followers::run(seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+        counts.into_iter().for_each(|(event, count)| *total.entry(event).or_default() += count);
+    }
+    println!("{total:#?}");
+    let is_short = meshrow_seeds::range(0..100).count() < 100;
+    assert!(is_short || total.len() == 7, "some kind of event was never reached");
+}
+
+#[test]
+fn a_comparison_costs_little_for_each_row_that_differs_however_large_the_table() {
+    for seed in meshrow_seeds::seeds(0..6) {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (size, changes) = [(60_000, 0), (60_000, 30), (20_000, 40_000)][seed as usize % 3];
+        let mut row = |key| {
+            (
+                (1, vec![Value::Integer(key)]),
+                COLUMNS.map(|it| (it, Value::Integer(rng.i64(..)))).into(),
+            )
+        };
+        let mut own = Rows::from_iter((0..size).map(|key| row(2 * key)));
+        let (mut theirs, mut keys) = (own.clone(), fastrand::Rng::with_seed(!seed));
+        for change in 0..changes {
+            let (key, cells) = row(keys.i64(0..2 * size));
+            if change % 3 == 0 {
+                theirs.remove(&key)
+            } else {
+                theirs.insert(key, cells)
+            };
+        }
+        let (mut draft, mut moment) = (MapTable::new(&mut own, 1), MapTable::new(&mut theirs, 1));
+        let (trees, mut bytes) =
+            ([Tree::of(&mut draft), Tree::of(&mut moment)].map(Result::unwrap), 0);
+        let answers = Answers::new(1 << 20);
+        let mut ask = |ask: Ask| {
+            let answer = answers.answer(&mut moment, &trees[1], &ask);
+            answer.inspect(|it: &Answer| bytes += follow::encode(it).len())
+        };
+        let top = ask(Ask::Top).unwrap();
+        follow::compare(&mut draft, &trees[0], top, ask).unwrap();
+        assert!(own == theirs);
+        assert!(bytes < 500 + 2000 * changes, "{bytes} bytes for {changes} changes");
+    }
+}
+
+#[test]
+fn an_upstream_refuses_a_question_about_nodes_that_it_lacks() {
+    let mut rows =
+        Rows::from([((1, vec![Value::Integer(1)]), COLUMNS.map(|it| (it, Value::Null)).into())]);
+    let mut table = MapTable::new(&mut rows, 1);
+    let (tree, answers) = (Tree::of(&mut table).unwrap(), Answers::new(0));
+    for (level, nodes) in [(0, vec![1]), (1, vec![0, 0]), (3, vec![0]), (0, vec![u32::MAX])] {
+        assert!(answers.answer(&mut table, &tree, &Ask::Children { level, nodes }).is_err());
+    }
+    assert!(answers.answer(&mut table, &tree, &Ask::Rows(vec![(7, 1)])).is_err());
+}

@@ -68,6 +68,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 |---|---|
 | How do voters agree? | [Decrees](decrees.md) |
 | How does a claim get one winner? | [Linearizable tables](linearizable.md) |
+| How does a machine read without being a member? | [Followers](followers.md) |
 | How do members come and go? | [Admission](admission.md), [Eviction](eviction.md), [Churn](churn.md) |
 | What if a disk was rolled back or cloned? | [Doubles](doubles.md), [Starting](starting.md) |
 

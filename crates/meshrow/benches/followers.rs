@@ -98,7 +98,8 @@ impl Node {
 
 /// Gives the moment at which the node answered, with that write.
 async fn sight(node: Client, after: Option<String>) -> Result<Instant> {
-    let (began, options) = (Instant::now(), QueryOptions { after, timeout: Some(PATIENCE) });
+    let (began, options) =
+        (Instant::now(), QueryOptions { after, timeout: Some(PATIENCE), ..Default::default() });
     loop {
         match async { node.query_with("SELECT 1", &options).await?.collect().await }.await {
             Ok(_) => return Ok(Instant::now()),

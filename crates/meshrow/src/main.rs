@@ -86,7 +86,6 @@ enum Command {
     /// List the members, or remove one from the fleet
     Member(member::Args),
     /// Pause, resume or rewind a follower
-    #[command(hide = true)]
     Follow(follow::Args),
     /// List, replay or discard writes that the fleet can no longer merge
     Stranded(stranded::Args),

@@ -90,25 +90,19 @@ pub struct Options {
     pub ticket_file: Option<PathBuf>,
 
     /// Be a read-only follower of the first of these nodes that answers, and no member
-    #[arg(long, env = "MESHROW_FOLLOW", value_name = "URL", value_delimiter = ',', hide = true)]
+    #[arg(long, env = "MESHROW_FOLLOW", value_name = "URL", value_delimiter = ',')]
     pub follow: Vec<String>,
 
     /// A follower's token from its upstreams' tokens file. It copies the tables that this may read
-    #[arg(
-        long,
-        env = "MESHROW_ACCESS_TOKEN",
-        value_name = "TOKEN",
-        hide_env_values = true,
-        hide = true
-    )]
+    #[arg(long, env = "MESHROW_ACCESS_TOKEN", value_name = "TOKEN", hide_env_values = true)]
     pub access_token: Option<String>,
 
     /// A file that holds that token
-    #[arg(long, env = "MESHROW_ACCESS_TOKEN_FILE", value_name = "FILE", hide = true)]
+    #[arg(long, env = "MESHROW_ACCESS_TOKEN_FILE", value_name = "FILE")]
     pub access_token_file: Option<PathBuf>,
 
     /// A follower shows each change only after this long, such as 90s or 5m [default: at once]
-    #[arg(long, env = "MESHROW_DELAY", value_name = "TIME", hide = true)]
+    #[arg(long, env = "MESHROW_DELAY", value_name = "TIME")]
     pub delay: Option<String>,
 
     /// Make writes strict unless a request says otherwise

@@ -21,7 +21,9 @@ type Part = (TableId, u32, Option<u8>);
 
 /// Answers questions about one moment. Followers that return together lack much the same rows, so it
 /// remembers what it has read for them, within a limit.
-pub struct Answers(RwLock<(HashMap<Part, Arc<[u8]>>, usize)>);
+pub struct Answers(RwLock<(Kept, usize)>);
+
+type Kept = HashMap<Part, Arc<[u8]>>;
 
 fn packed(hashes: &[u128]) -> Bytes {
     Bytes::from_iter(hashes.iter().flat_map(|it| it.to_le_bytes()))

@@ -434,10 +434,10 @@ impl<'a> Writer<'a> {
         let rest = SCRUB_REST.0.mul_f64(db_bytes as f64 / f64::from(1 << 30)).max(SCRUB_REST.1);
         if is_over(&mut self.scrub)?
             && (self.alarm.wait(Duration::ZERO) || self.scrubbed_at.elapsed() >= rest)
-            && let Ok(pages) = replica.db.still(&dir.scratch())
         {
             self.scrubbed_at = Instant::now();
-            let check = move || match pages.finish().and_then(|it| it.verify(|| true)) {
+            let pages = replica.db.still(&dir.scratch());
+            let check = move || match pages.and_then(|it| it.finish()?.verify(|| true)) {
                 Err(damage @ meshrow_store::Error::Damaged(_)) => Err(damage.into()),
                 _ => Ok(()),
             };

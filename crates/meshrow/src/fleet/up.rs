@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
     /// How many read-only followers, named f0, f1 and so on [default: 0]
-    #[arg(long, value_name = "N", hide = true)]
+    #[arg(long, value_name = "N")]
     followers: Option<usize>,
     /// How many regions to deal them out over [default: one for each node, up to 60]
     #[arg(long, value_name = "R")]

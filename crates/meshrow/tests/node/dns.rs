@@ -183,3 +183,18 @@ fn dig_reads_each_type() {
         }
     }
 }
+
+#[test]
+fn a_follower_answers_from_its_upstreams_rows() {
+    let dir = tempfile::tempdir().unwrap();
+    let member = Process::start(dir.path(), &[]);
+    member.http.await_health();
+    let (dir, address) = (tempfile::tempdir().unwrap(), any_peer_port().replace(":0", ":5353"));
+    let node = Process::start(dir.path(), &["--dns", &address, "--follow", &member.http.url]);
+    let server = Server { node, address: address.parse().unwrap(), dir };
+    member.http.migrate(SCHEMA).ok();
+    member.http.write("INSERT INTO hosts VALUES (1, 'web', '10.0.0.1')").ok();
+    server.await_addresses("web.fleet", &["10.0.0.1"]);
+    member.http.write("UPDATE hosts SET ip = '10.0.0.2'").ok();
+    server.await_addresses("web.fleet", &["10.0.0.2"]);
+}

@@ -277,3 +277,43 @@ fn a_directory_is_a_members_or_a_followers_for_good() {
     assert!(complaint("node", "f0", &["--follow=ftp://here"]).contains("not a node's URL"));
     assert!(complaint("node", "n0", &["--delay=5m"]).contains("only a follower"));
 }
+
+#[test]
+fn a_dead_machines_leased_rows_are_hidden_on_it_too() {
+    let site = Site::up(3, 1);
+    let (holder, follower) = (site.at("n2"), site.at("f0"));
+    holder
+        .migrate(
+            "CREATE TABLE up (lease TEXT PRIMARY KEY REFERENCES meshrow_leases ON DELETE CASCADE)",
+        )
+        .ok();
+    follower.post("/v1/leases", r#"{"ttl":60}"#).refused(403, "forbidden", "follower");
+    let lease = holder.post("/v1/leases", r#"{"ttl":60}"#).ok()["id"].clone();
+    let insert = format!("INSERT INTO up VALUES ('{}')", lease.as_str().unwrap());
+    let live = "SELECT count(*) FROM up JOIN meshrow_live_leases ON id = lease";
+    let token = holder.write_with("strict=true", &insert).token();
+    assert_eq!(follower.rows_after(&token, live), json!([[1]]));
+    site.kill("n2").unwrap();
+    eventually("they are hidden", || follower.rows(live) == json!([[0]]));
+    assert_eq!(follower.rows("SELECT count(*) FROM up"), json!([[1]]));
+}
+
+#[test]
+fn the_sample_settings_are_accepted_and_status_says_why_it_waits() {
+    let dir = tempfile::tempdir().unwrap();
+    let lines = include_str!("../../../../deploy/follower.toml").lines();
+    let is_setting = |it: &&str| it.contains(" = ") && !it.starts_with("pg");
+    let lines = lines.map(|line| line.strip_prefix("# ").filter(is_setting).unwrap_or(line));
+    std::fs::write(dir.path().join("meshrow.toml"), Vec::from_iter(lines).join("\n")).unwrap();
+    std::fs::write(dir.path().join("token"), "0123456789abcdef").unwrap();
+    // It takes connections, and never answers.
+    let upstream = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = format!("--config={}", dir.path().join("meshrow.toml").display());
+    let follow = format!("--follow={}", upstream.local_addr().unwrap());
+    let node = crate::process::Process::start(&dir.path().join("data"), &[&config, &follow]);
+    let mut status = std::process::Command::new(BINARY);
+    let status = status.args(["status", "--url", &node.http.url]).output().unwrap().stdout;
+    let status = String::from_utf8(status).unwrap();
+    assert!(status.contains("reaches no upstream") && !status.contains("peers"), "{status}");
+    assert_eq!(following(&node.http)["delay_seconds"], 600.0);
+}

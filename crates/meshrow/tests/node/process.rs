@@ -16,6 +16,7 @@ pub struct Process {
     /// What it logs after that, once it has ended.
     pub log: Option<JoinHandle<String>>,
     pub http: Http,
+    /// Empty for a follower.
     pub peer: String,
     /// Empty unless that port is open.
     pub pg: String,
@@ -56,7 +57,13 @@ impl Process {
         let listening: Value = listening.parse().unwrap();
         let http = Http::new(listening["http"].as_str().unwrap());
         let pg = listening["pg"].as_str().unwrap_or_default().into();
-        Self { child, log: Some(log), http, pg, peer: listening["peer"].as_str().unwrap().into() }
+        Self {
+            child,
+            log: Some(log),
+            http,
+            pg,
+            peer: listening["peer"].as_str().unwrap_or_default().into(),
+        }
     }
 
     pub fn terminate(&mut self) -> std::process::ExitStatus {

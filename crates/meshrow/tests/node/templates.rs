@@ -216,3 +216,18 @@ fn each_mistake_is_named_and_leaves_the_file_alone() {
     }
     assert_eq!(node.count(), 70);
 }
+
+#[test]
+fn a_file_follows_a_followers_rows_through_a_schema_change() {
+    let (fleet, dir) = (TestFleet::up(1, 1), tempfile::tempdir().unwrap());
+    let member = fleet.n(0);
+    let follower = crate::process::Process::start(dir.path(), &["--follow", &member.url]);
+    member.write("INSERT INTO items VALUES (1, 'a')").ok();
+    let mut folder = Folder::with(&follower.http, &[("in", LIST)]);
+    follower.http.await_health();
+    folder.start(&["in:out"]);
+    folder.await_text("out", "1=a \n");
+    member.migrate("ALTER TABLE items ADD COLUMN rank INT").ok();
+    member.write("INSERT INTO items VALUES (2, 'c', 0)").ok();
+    folder.await_text("out", "2=c 1=a \n");
+}

@@ -77,13 +77,7 @@ impl Nemesis<'_> {
                     .cut_follower(node, url.and_then(|it| Some(it.rsplit_once('#')?.1.into())));
             }
             OfFollowers::RestartAlone => {
-                self.cut_follower(node, None)?;
-                kill(self)?;
-                return self.apply(
-                    FaultKind::Start,
-                    &[node],
-                    Verb::Start { names: name, wait: Duration::ZERO },
-                );
+                return kill(self).and_then(|()| self.start_alone(node));
             }
             OfFollowers::Boot => {
                 let id = target.admitted.lock().unwrap().clone().unwrap_or_default();
@@ -114,8 +108,19 @@ impl Nemesis<'_> {
                 self.order(node, "pause").or(Ok(())).map(|()| Remedy::Release)
             }
         };
-        self.followers.down.insert(node, remedy?);
+        let remedy = remedy?;
+        // With an upstream in reach, it would catch up before any client could ask.
+        if matches!(fault, OfFollowers::Boot | OfFollowers::RollBack) && self.followers.rng.bool() {
+            return self.start_alone(node);
+        }
+        self.followers.down.insert(node, remedy);
         Ok(())
+    }
+
+    fn start_alone(&mut self, node: NodeId) -> Result<()> {
+        self.cut_follower(node, None)?;
+        let start = Verb::Start { names: self.names(&[node]), wait: Duration::ZERO };
+        self.apply(FaultKind::Start, &[node], start)
     }
 
     fn cut_follower(&mut self, node: NodeId, upstream: Option<String>) -> Result<()> {

@@ -211,9 +211,11 @@ fn a_stalled_follower_loses_its_place_and_holds_up_no_other() {
     site.pause("f1").unwrap();
     // Several times what the ring and the sockets hold.
     let rewrite = format!("{} REPLACE INTO items SELECT i, randomblob(10000) FROM n", numbers(100));
-    let tokens = (0..40).map(|_| member.write(&rewrite).token());
-    let token =
-        tokens.inspect(|token| _ = site.at("f0").rows_after(token, "SELECT 1")).last().unwrap();
+    let mut token = String::new();
+    for _ in 0..40 {
+        token = member.write(&rewrite).token();
+        site.at("f0").rows_after(&token, "SELECT 1");
+    }
     site.resume("f1").unwrap();
     site.assert_equal(&token, "n0", &["f0", "f1"]);
     assert!(comparisons("f1") > before[1]);

@@ -1,0 +1,53 @@
+# Followers
+
+## The problem
+
+Every node held the fleet's secret, could write any table, and held back pruning while it was away. That does not suit thousands of edge machines that only read. [The manual](../docs/operating/followers.md) has the behaviour, and [`core/src/follow`](../crates/core/src/follow/mod.rs) the rules.
+
+## The design
+
+**A follower gets settled rows, and never merges.** So it needs no versions, tombstones or engine, and pruning need not wait for it. It writes them with `Database::write_settled`, which is the last step of a member's merge.
+
+- **Its position is an outline of the fleet state:** the times of each origin, and the heads of the decrees. Tokens therefore work unchanged, in both directions. It takes an upstream's rows only if their outline covers its own, or if the fleet has sealed past what they lack.
+- **A stream carries rows as they are after a commit.** A thread on the member reads the log for the keys that changed, and their values from a read that it opens between two commits. The writer does nothing for it. Each batch is encoded once, with a section for each table, and a stream sends slices of it by its grants.
+- **All streams share one ring.** A stream is only a cursor, so a stalled follower costs a socket. Rounds are 4 µs apart for each stream, which bounds the system calls at 250,000 a second.
+- **Anything that a batch cannot say ends the epoch,** and followers compare. That covers schema changes, snapshots, large transactions, restarts and changed grants, with one mechanism.
+- **A comparison walks two hash trees** over a frozen moment and a private draft. A node begins at each key with a rare hash, so both sides cut alike without talking. The upstream builds one tree for each moment, and keeps its answers. A small result is shown as a batch, so further followers and live queries just go on.
+- **A follower syncs its own log before it shows a batch.** That is the price of *forward* across a power cut, and is most of the lag that it adds.
+
+| Option | Why not |
+|---|---|
+| A member without a vote | It needs the secret and every table, and holds back pruning |
+| Sending the log | The follower must merge, so it needs versions and tombstones, and cannot return after a prune |
+| A private fleet of one, fed by a client | Its tokens would name its own writes, and it would pay for versions |
+| Sending pages | Members' files differ in layout, and pages mix tables that a grant separates |
+| Hashes of key ranges that the follower chooses | The upstream scans again for each follower |
+| Invertible Bloom filters | They need the difference's size beforehand, and fail at random |
+| Going back to the first upstream by itself | Two followers that list each other would form a cycle again and again |
+
+All but the last lost on paper.
+
+## Figures
+
+They have yet to be measured on a quiet machine. [The benchmark](../docs/internals/benchmark.md#followers) does that.
+
+## What testing found
+
+[The simulation](../testing/sim/src/followers/mod.rs) found two faults within 30 seeds:
+
+- **Followers that followed each other stayed so for ever.** Each covered the other, and the timer for staleness began again with each stream. It now belongs to the follower, which asks the other upstreams for one that is at least twice as fresh.
+- **A follower could claim to be fresher than it was.** It kept its claim through a rewind, and the allowance for clocks' drift grew with each turn of a cycle.
+
+The first benchmark showed that the wrong guess was about returning, and not streaming. Sharing the tree was not enough: each of 200 followers still cost its upstream 64 ms, for reading the same leaves. So a moment now keeps its answers.
+
+On real processes, a test that flips a byte of a running follower's file failed once in three runs. If a checkpoint met the damage first, the scrub could not begin, and dropped that error. So the follower never copied its rows again.
+
+`meshrow-check run --nodes 5 --followers 7` passed, with 14,458 answers of followers through 28 faults of theirs. [Planted bugs](../testing/mutants/checker-bugs/followers.toml) show that its checks can fail. At first it missed a follower that trusts an old disk, since that one caught up before any client asked. So such a disk now also starts while it is cut off.
+
+## What is left
+
+- **A comparison reads every table on both sides,** even after a schema change that touches none of them. Trees that streams keep current would remove that, and let a follower restart in no time. A cheaper step is to save its place in the stream.
+- **A follower does not return to its first upstream.**
+- **`meshrow_members` is sent whole at each change.** With 900 members and 1,000 followers that is about 100 MB. Send the changed rows instead.
+- A follower has no lag histogram, and the stand-in fleet gives its links no delay or loss. No test cuts its power: one replays its log onto an older file.
+- There is no manifest for Kubernetes, and no panel in the dashboard.

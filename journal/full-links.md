@@ -20,6 +20,7 @@ A cut cannot be noticed in under a round trip either. Between Ashburn and Frankf
 |---|---|---|
 | Room | `overlay/push/room.rs` | Answers that are 30 ms late for 35 ms show a queue. Spare copies pause for 2, 8, 32 or 64 s, and return over twice that |
 | Weights | `weights.rs` | An origin that has sent 192 KiB in the last second, in batches too long for datagrams, crosses once in the bulk lane. On a thin link, so does any transaction over 16 KiB |
+| Hand-over | `uplink.rs` | An exit whose ways are mostly full, and a quarter of them dropping, sends one copy to the nearest willing region. That lasts 60 s, doubling up to 16 minutes |
 | Overload | `room.rs` | After 3 s of loss with a queue, origins over a falling weight are not pushed. The limit rises again once the entry says that it has caught up |
 | Fetchers | `full_links.rs`, `engine/sync/fetchers.rs` | Only the entry pulls over a full link, and it passes on what it gets. Nobody pulls what is still arriving in order |
 | Hedges | `links.rs` | What an overdue answer leaves unconfirmed takes a detour at once |
@@ -50,6 +51,7 @@ We first took `reed-solomon-simd`. With it the simulation had not ended after se
 ## What failed, and wrong guesses
 
 - **Judging each link by itself.** A full link loses asks, so its entry is doubted, and the next entry's link begins with no history and all spare copies. Room is now kept for each region and plane.
+- **We looked only at what enters a region.** With 3 or 20 regions that seemed enough. With 60, one write of 3 kB leaves as 59 copies, which is 0.4 s of a thin link. The answers that came in were late behind those, so senders elsewhere gave up too, and 300 nodes stayed 2 to 3 s behind. Hence the hand-over.
 - **Our own repairs made the jam.** As a link narrowed, hedges and resent batches tripled the load, and kept it overflowing for so long that pushes were stopped. Both now wait while an answer is late, and a fleet of over eight regions hedges 80 ms later.
 - **Backpressure's questions took a quarter of a thin link,** and asked more often the later it was. A member behind one is now asked twice a second.
 - **Guessing from an idle link that the region has caught up.** Pulls that only keep up leave a link busy too, so pushes never came back. The entry now says so.

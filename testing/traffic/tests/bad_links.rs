@@ -1,4 +1,4 @@
-//! Nine nodes in three regions at Larkspan's rate, one of them behind a bad link.
+//! Small fleets at Larkspan's rate, with some regions behind bad links.
 
 use clap::Parser;
 use meshrow_traffic::{Report, Setup, run};
@@ -9,9 +9,13 @@ struct Arguments {
     setup: Setup,
 }
 
+fn play_on(fleet: &str, arguments: &str) -> Report {
+    run(&Arguments::parse_from(format!("traffic {fleet} --rows 40000 {arguments}").split(' '))
+        .setup)
+}
+
 fn play(arguments: &str) -> Report {
-    let fleet = "traffic --nodes 9 --regions 3 --rows 40000".split(' ');
-    run(&Arguments::parse_from(fleet.chain(arguments.split(' '))).setup)
+    play_on("--nodes 9 --regions 3", arguments)
 }
 
 fn p99_over_bad_links(report: &Report) -> f64 {
@@ -28,6 +32,12 @@ fn a_link_that_cannot_carry_three_copies_sheds_spare_ones_in_time() {
 #[test]
 fn a_link_with_little_room_beyond_one_copy_is_prompt_again_soon_after_it_narrows() {
     let report = play("--scenario thin --room 1.3 --settle 6 --seconds 18");
+    assert!(p99_over_bad_links(&report) <= 250.0, "{report:?}");
+}
+
+#[test]
+fn a_region_with_a_thin_link_sends_one_copy_and_not_one_for_each_other_region() {
+    let report = play_on("--nodes 40 --regions 40", "--scenario thin --settle 5 --seconds 10");
     assert!(p99_over_bad_links(&report) <= 250.0, "{report:?}");
 }
 

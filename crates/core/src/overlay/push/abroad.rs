@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::links::{Links, Target};
-use super::message::{Duty, Plane, is_bulk, is_large, size};
+use super::message::{Duty, Offer, Plane, is_bulk, is_large, size};
 use super::room::RegionKey;
 use super::routes::{Route, Way};
+use super::uplink::Uplink;
 use super::{Errand, Goal};
 use crate::ids::{Address, MILLI, Micros};
 use crate::overlay::directory::Directory;
@@ -66,11 +67,13 @@ impl Abroad {
         links: &mut Links<Errand>,
     ) {
         let (plane, large) = (errand.plane, is_large(&errand.batch));
-        if errand.is_spare() {
-            if errand.is_heavy || self.busy_until > now + TOO_BUSY_FOR_SPARES {
-                return;
-            }
-        } else if let Some((region, helper)) = self.share(now, &errand, links) {
+        let is_too_much = errand.is_heavy || self.busy_until > now + TOO_BUSY_FOR_SPARES;
+        if errand.is_spare() && is_too_much {
+            return;
+        }
+        if home.is_none()
+            && let Some((region, helper)) = self.share(now, &errand, links)
+        {
             let cargo = errand.cargo();
             return links.send_abroad(
                 now,
@@ -179,25 +182,32 @@ impl Abroad {
         }
     }
 
+    pub fn uplink<'a>(
+        &self,
+        now: Micros,
+        plane: Plane,
+        links: &'a mut Links<Errand>,
+    ) -> &'a Uplink {
+        links.uplink(now, plane, self.routes.iter().map(|route| route.key))
+    }
+
     /// Finds the entry abroad that would finish sending a batch to every region well before this
     /// node would, if there is one, and books the work.
     fn share(
         &mut self,
         now: Micros,
         errand: &Errand,
-        links: &Links<Errand>,
+        links: &mut Links<Errand>,
     ) -> Option<(RegionKey, Address)> {
         let (plane, batch) = (errand.plane, &errand.batch);
-        let is_thin =
-            |route: &Route| links.room(route.key, plane).is_some_and(|it| it.is_thin(now));
-        // If nearly all ways are thin, the link that they share is, and much is to cross it only once.
-        let is_uplink_thin = (errand.is_heavy || is_large(batch))
-            && self.routes.len() > 1
-            && 4 * self.routes.iter().filter(|it| is_thin(it)).count() > 3 * self.routes.len();
+        let uplink = self.uplink(now, plane, links);
+        let is_uplink_thin =
+            uplink.hands_over(now) || uplink.is_thin && (errand.is_heavy || is_large(batch));
+        let links = &*links;
         let start = if is_uplink_thin { Micros::MAX } else { self.busy_until.max(now) };
         // The helper's own link may prove to be thin.
         let is_light = |it| links.weights.of(now, plane, it) < WORTH_SHARING_WEIGHT;
-        if !is_uplink_thin && batch.iter().any(is_light) {
+        if !is_uplink_thin && (errand.is_spare() || batch.iter().any(is_light)) {
             return None;
         }
         let is_fine = batch.first().is_some_and(Fragment::is_fine);
@@ -209,10 +219,16 @@ impl Abroad {
         // The hand-over is a single copy, in the live lane's company, so it hardly waits.
         let offers = self.routes.iter_mut().filter_map(|route| {
             let (entry, round_trip) = route.proven(plane, links)?;
-            let is_avoided = !is_uplink_thin && is_thin(route);
-            (!is_avoided).then(|| (route.busy_until.max(now + round_trip), entry, route))
+            let is_thin = links.room(route.key, plane).is_some_and(|it| it.is_thin(now));
+            let is_unfit = links.offer_of(entry) != Offer::Willing || links.is_shaky(now, entry);
+            let begins = route.busy_until.max(now + round_trip);
+            (is_uplink_thin || !is_thin).then_some((
+                (is_uplink_thin && is_unfit, begins),
+                entry,
+                route,
+            ))
         });
-        let (begins, entry, route) = offers.min_by_key(|offer| offer.0)?;
+        let ((_, begins), entry, route) = offers.min_by_key(|offer| offer.0)?;
         (begins + one_copy + WORTH_SHARING < start).then(|| {
             route.busy_until = begins + all_copies;
             self.busy_until += one_copy;

@@ -111,7 +111,11 @@ impl Push {
                 // Each of many helpers sees too little of an origin to weigh it.
                 let is_heavy = is_large(&batch) || size(&batch) > DATAGRAM_BATCH_BYTES;
                 let errand = Errand { is_heavy, ..errand(plane) };
-                abroad.enter(now, &errand, |route| Some(&route.region) != source, links);
+                if !(is_heavy && errand.is_spare()) {
+                    abroad.enter(now, &errand, |route| Some(&route.region) != source, links);
+                }
+                // If its own link proves to be thin, its answers will say so.
+                abroad.uplink(now, plane, links);
                 self.enter(now, plane, from, &batch);
             }
             Duty::Enter(plane) => self.enter(now, plane, from, &batch),

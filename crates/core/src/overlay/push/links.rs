@@ -10,9 +10,10 @@ use foldhash::HashMap;
 
 use super::abroad::UPLINK;
 use super::mending::{Receiving, Sending};
-use super::message::{Batch, Duty, Message, Offer, Plane, fits_datagrams, is_bulk, size};
+use super::message::{Batch, Duty, Message, Offer, PLANES, Plane, fits_datagrams, is_bulk, size};
 use super::room::{JAMMED, QUEUED, RegionKey, Room, Rooms, Ways};
 use super::trust::Trust;
+use super::uplink::Uplink;
 use super::weights::{Weights, divide};
 use crate::ids::{Address, MILLI, Micros, SECOND};
 use crate::lane::Lane;
@@ -55,6 +56,8 @@ const THIN_WEIGHT: u64 = 384 << 10;
 const LONGEST_BACKLOG: Micros = 4 * SECOND;
 /// Tells an ask in that lane from others, by a time that is far too long ago.
 const BULK_ASK: u32 = 1 << 31;
+/// How long a link is distrusted once it works again: at first, and at most.
+const DISTRUST: (Micros, Micros) = (4 * SECOND, 256 * SECOND);
 /// Timers fall on this grid, so that many share one wake-up.
 const GRID: Micros = 20 * MILLI;
 
@@ -210,6 +213,7 @@ pub struct Links<T> {
     withheld: BTreeMap<Address, (Micros, VecDeque<(Duty, Batch)>)>,
     pub weights: Weights,
     rooms: Rooms,
+    uplinks: [Uplink; PLANES.len()],
     /// How many the fleet has.
     pub regions: usize,
     me: Address,
@@ -239,6 +243,7 @@ impl<T: Clone> Links<T> {
             withheld,
             weights,
             rooms,
+            uplinks: Default::default(),
             regions: 1,
             me,
             offer,
@@ -280,6 +285,22 @@ impl<T: Clone> Links<T> {
     /// Whether the link to a peer has no room for other regions' work.
     pub fn is_thin(&self, now: Micros, addr: Address) -> bool {
         self.links.get(&addr).is_some_and(|link| self.rooms.any(link.ways, |it| it.is_thin(now)))
+    }
+
+    /// What the ways to these regions show of the link that they share.
+    pub fn uplink(
+        &mut self,
+        now: Micros,
+        plane: Plane,
+        regions: impl ExactSizeIterator<Item = RegionKey>,
+    ) -> &Uplink {
+        let uplink = &mut self.uplinks[plane as usize];
+        uplink.review(now, (&self.rooms, plane), regions);
+        uplink
+    }
+
+    pub fn hands_over(&self, now: Micros) -> bool {
+        self.uplinks.iter().any(|it| it.hands_over(now))
     }
 
     pub fn room(&self, region: RegionKey, plane: Plane) -> Option<&Room> {
@@ -480,7 +501,7 @@ impl<T: Clone> Links<T> {
         let has_lost_asks = link.unanswered_since.is_some_and(|it| asked_at > it + 2 * SLACK);
         let is_full = self.rooms.any(link.ways, |it| it.is_full(now));
         if was_out && has_lost_asks && !link.near && !is_full {
-            link.trust.on_return(now);
+            link.trust.lose(now, DISTRUST);
         }
         self.rooms.each(link.ways, |room| {
             room.on_answer(now, sample);

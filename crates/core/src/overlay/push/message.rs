@@ -127,7 +127,7 @@ impl Duty {
 pub enum Offer {
     #[default]
     Willing,
-    /// It takes its turn, but no entry should step down in its favour.
+    /// It takes its turn, but no entry should step down in its favour, and no region hand over to it.
     Reluctant,
     /// It is to be passed over while anyone else will do.
     Declining,

@@ -23,6 +23,7 @@ mod routes;
 mod timing;
 mod tree;
 mod trust;
+mod uplink;
 mod weights;
 
 use std::sync::Arc;
@@ -195,6 +196,7 @@ impl Push {
             _ if now < self.on_leave_until => Offer::Declining,
             Health::Starting => Offer::Declining,
             Health::Behind | Health::Worn => Offer::Reluctant,
+            Health::Well if self.links.hands_over(now) => Offer::Reluctant,
             Health::Well => Offer::Willing,
         };
     }

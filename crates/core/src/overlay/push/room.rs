@@ -100,6 +100,7 @@ pub struct Room {
     credit: u64,
     /// The batches that were sent since loss was last judged, and those that were missed.
     sample: (u32, u32),
+    dropped_at: Option<Micros>,
     is_losing: bool,
     /// When it began to overflow, and when it last did.
     overflow: Option<(Micros, Micros)>,
@@ -117,6 +118,7 @@ impl Room {
     /// So many batches did not arrive. News of that may itself show a round trip.
     pub fn on_missed(&mut self, now: Micros, count: usize, round_trip: Option<Micros>) {
         self.sample.1 += count as u32;
+        self.dropped_at = Some(now).filter(|_| count > 0).or(self.dropped_at);
         round_trip.into_iter().for_each(|it| self.on_answer(now, it));
     }
 
@@ -199,6 +201,11 @@ impl Room {
     /// Whether pulls would have to share it with care.
     pub fn is_full(&self, now: Micros) -> bool {
         self.is_overloaded() || self.full.is_some_and(|(at, _)| now < at + FULL)
+    }
+
+    /// Whether it has lost a batch lately, and been full.
+    pub fn has_dropped(&self, now: Micros) -> bool {
+        self.is_full(now) && self.dropped_at.is_some_and(|at| now < at + FULL)
     }
 
     /// Whether it was full a moment ago, or may be filling. More copies would then only make things worse.

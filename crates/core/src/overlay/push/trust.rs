@@ -1,10 +1,8 @@
-//! Distrusts a link that has just failed, for longer each time. Meanwhile writes take a detour too, so
+//! Distrusts a link that has just failed, for longer each time. Meanwhile writes take another way, so
 //! its next failure delays nothing.
 
 use crate::ids::{Micros, SECOND};
 
-/// How long the distrust lasts after a first failure. Each further one doubles that, up to the second.
-const SPAN: (Micros, Micros) = (4 * SECOND, 256 * SECOND);
 /// A failure counts as a first one if the link has been trusted for this long.
 const FORGIVEN: Micros = 300 * SECOND;
 
@@ -15,10 +13,11 @@ pub struct Trust {
 }
 
 impl Trust {
-    /// The link works again, after a failure.
-    pub fn on_return(&mut self, now: Micros) {
+    /// The distrust lasts for the first span after a first failure. Each further one doubles that, up to the
+    /// second.
+    pub fn lose(&mut self, now: Micros, spans: (Micros, Micros)) {
         let span = if now < self.lacking_until + FORGIVEN { 2 * self.span } else { 0 };
-        self.span = span.clamp(SPAN.0, SPAN.1);
+        self.span = span.clamp(spans.0, spans.1);
         self.lacking_until = now + self.span;
     }
 

@@ -12,14 +12,19 @@ use super::clients::{Claim, Clients};
 use super::large::Large;
 use super::pace::{Backlog, Pace};
 use super::reserving::Reserving;
-use super::{Job, Replication, SORTED_BYTES, Write};
+use super::{Job, LARGE_BYTES, Replication, SORTED_BYTES, Write};
 use crate::control::{Control, Decree};
+use crate::rows::EffectReader;
 
 /// Clients' writes are refused past either of these. The last eighth is kept for light kinds.
 pub(super) const MAX_WRITES: usize = 8192;
 pub(super) const MAX_WRITE_BYTES: usize = 64 << 20;
-/// About how fast effects are applied.
+/// About how fast one thread applies effects, by their [`weight`].
 const BYTES_PER_MILLI: u32 = 4000;
+/// A long row takes about as long as short ones of this many bytes, and of this part of its own.
+const LONG_ROW: (usize, usize) = (64, 16);
+/// So many of a transaction's rows stand for all.
+const SAMPLED_ROWS: usize = 4;
 /// A write that comes while gathered transactions are applied has to wait for all of them.
 const LONGEST_TOGETHER: Duration = Duration::from_millis(25);
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
@@ -62,6 +67,8 @@ pub struct Schedule<W> {
     /// How long the last batch's sync held the writer up, and how long they usually take.
     sync_time: Duration,
     usual_sync_time: Duration,
+    /// How many times as fast as one thread the writer applies many rows.
+    speed: u32,
 }
 
 impl<W> Default for Schedule<W> {
@@ -84,11 +91,17 @@ impl<W> Default for Schedule<W> {
             behind_since: None,
             sync_time: Duration::ZERO,
             usual_sync_time: Duration::ZERO,
+            speed: 1,
         }
     }
 }
 
 impl<W: Write> Schedule<W> {
+    /// Says how many threads apply peers' rows, so that each gets enough of them at a time.
+    pub fn set_lanes(&mut self, lanes: usize) {
+        self.speed = lanes.div_ceil(2).max(1) as u32;
+    }
+
     pub fn jobs(&self) -> usize {
         self.writes() + self.replication.len() + self.large.jobs()
     }
@@ -313,11 +326,11 @@ impl<W: Write> Schedule<W> {
         };
         let patience = if self.clients.len() > 0 { self.patience() } else { LONGEST_TOGETHER };
         let time = deadline.saturating_sub(now).min(patience).min(LONGEST_TOGETHER);
-        let most = (time * BYTES_PER_MILLI).as_millis() as usize;
+        let most = (time * BYTES_PER_MILLI * self.speed).as_millis() as usize;
         let mut room = most;
         let mut fits = |job: &Replication| match job {
             Replication::Apply(txn) if txn.control().is_none() => {
-                room.checked_sub(txn.rows().len()).map(|left| room = left).is_some()
+                room.checked_sub(weight(txn.rows())).map(|left| room = left).is_some()
             }
             _ => false,
         };
@@ -343,6 +356,22 @@ impl<W: Write> Schedule<W> {
         let lead = self.client_lead + if was_client { 1.0 } else { -1.0 } * cost.as_secs_f64();
         (self.client_lead, self.was_client) = (lead.clamp(-LEAD.1, LEAD.1), was_client);
     }
+}
+
+/// The bytes of short rows that take about as long to apply as these effects do.
+fn weight(rows: &[u8]) -> usize {
+    if !(SORTED_BYTES..LARGE_BYTES).contains(&rows.len()) {
+        return rows.len();
+    }
+    let (mut effects, mut shortest) = (EffectReader::new(rows), rows.len());
+    for _ in 0..SAMPLED_ROWS {
+        match effects.read_with_body() {
+            Ok(Some((_, bytes))) => shortest = shortest.min(bytes.len()),
+            Ok(None) => break,
+            Err(_) => return rows.len(),
+        }
+    }
+    rows.len().min(rows.len() / shortest * LONG_ROW.0 + rows.len() / LONG_ROW.1)
 }
 
 /// One write of any size is taken if it is alone, and must then leave room for small ones.

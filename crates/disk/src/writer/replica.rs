@@ -101,7 +101,8 @@ pub struct Replica {
 
 impl Replica {
     /// `bookmarks` are the SQLite file's.
-    pub fn new(db: Database, log: Log, bookmarks: Bookmarks) -> Result<Self, Error> {
+    pub fn new(mut db: Database, log: Log, bookmarks: Bookmarks) -> Result<Self, Error> {
+        db.set_lanes(meshrow_store::usual_lanes());
         let Bookmarks { applied, saved } = bookmarks;
         // The tail starts anew, and so must start at a saved fleet state.
         let (save, tail) = (saved.position != log.end(), FleetStateTail::default());

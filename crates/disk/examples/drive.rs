@@ -85,7 +85,7 @@ fn main() {
     let second = Host::start(&args.dir, Options::default()).opened.origin;
     let host = Host::start(&args.dir, Options::default());
     admit_another_member(&host);
-    let bulk = bulk_update(&host, second, args.bulk, args.scattered);
+    let bulk = (args.bulk > 0).then(|| bulk_update(&host, second, args.bulk, args.scattered));
     let origins = if args.members == 0 { vec![peer] } else { start_members(&host, args.members) };
     let mut state = host.disk.with_fleet_state(FleetState::clone);
     let (clock, mut rng) = (state.clock(), fastrand::Rng::with_seed(args.seed));
@@ -193,7 +193,7 @@ fn start_members(host: &Host, count: u16) -> Vec<OriginId> {
     origins
 }
 
-fn bulk_update(host: &Host, origin: OriginId, rows: u32, is_scattered: bool) -> Option<Txn> {
+fn bulk_update(host: &Host, origin: OriginId, rows: u32, is_scattered: bool) -> Txn {
     let (table, select) = match is_scattered {
         true => {
             (Table::Routes, "SELECT hostname, path_prefix FROM routes ORDER BY random() LIMIT ?")
@@ -211,7 +211,7 @@ fn bulk_update(host: &Host, origin: OriginId, rows: u32, is_scattered: bool) -> 
     let effects = host.readers().with(read).unwrap();
     let (held, clock) = host.disk.with_fleet_state(|it| (it.version(origin), it.clock()));
     let id = TxnId { origin, version: held + 1 };
-    (rows > 0).then(|| Txn::of_rows(id, clock + 1, Vec::new(), effects.into()))
+    Txn::of_rows(id, clock + 1, Vec::new(), effects.into())
 }
 
 /// Gives the time from when each write was due until it was acknowledged.

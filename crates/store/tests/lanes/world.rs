@@ -137,6 +137,12 @@ impl World {
         self.stores.iter_mut().for_each(|store| work(&mut store.db));
     }
 
+    /// A store that had nothing to forget keeps its last prune point. Its inserts and deletes name that, and would
+    /// not be the same transaction as the others'.
+    fn have_pruned_alike(&self) -> bool {
+        self.stores.iter().all(|it| it.db.pruned() == self.stores[0].db.pruned())
+    }
+
     /// Gives the transactions that the stores have made themselves.
     fn batch(&mut self, waiting: &mut Vec<Txn>) -> Vec<Txn> {
         let (before, rolls_back, mut made) = (waiting.clone(), self.rng.u8(..6) == 0, Vec::new());
@@ -167,11 +173,15 @@ impl World {
                     self.each(|db| assert!(matches!(run(db, FAILING), Err(Error::Client(_)))));
                     "failed"
                 }
-                3 | 4 => {
-                    let (sql, mut rows) =
-                        (self.shape.statement(&mut self.rng, "contested"), Bytes::new());
-                    self.each(|db| rows = run(db, &sql).unwrap().rows);
-                    made.push(Txn { stamp, rows, deps: Vec::new() });
+                3 | 4 if self.have_pruned_alike() => {
+                    let (sql, mut all) =
+                        (self.shape.statement(&mut self.rng, "contested"), Vec::new());
+                    self.each(|db| all.push(run(db, &sql).unwrap().rows));
+                    assert!(
+                        all.iter().all(|it| *it == all[0]),
+                        "the stores make other effects of {sql}"
+                    );
+                    made.push(Txn { stamp, rows: all.remove(0), deps: Vec::new() });
                     "own write"
                 }
                 5 if !rolls_back && self.migrate() => "migrated",

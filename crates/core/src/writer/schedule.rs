@@ -27,6 +27,8 @@ const LONG_ROW: (usize, usize) = (64, 16);
 const SAMPLED_ROWS: usize = 4;
 /// A write that comes while gathered transactions are applied has to wait for all of them.
 const LONGEST_TOGETHER: Duration = Duration::from_millis(25);
+/// Lanes lose much of a shorter time to waking, so they get this much even at the end of a batch.
+const LEAST_IN_LANES: Duration = Duration::from_millis(6);
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 /// A batch stops taking jobs after this many times as long as the last sync took, within the bounds
 /// below. A longer one spares syncs, but its pages outgrow the processor's cache.
@@ -325,7 +327,8 @@ impl<W: Write> Schedule<W> {
             job => return job,
         };
         let patience = if self.clients.len() > 0 { self.patience() } else { LONGEST_TOGETHER };
-        let time = deadline.saturating_sub(now).min(patience).min(LONGEST_TOGETHER);
+        let least = if self.speed > 1 { LEAST_IN_LANES } else { Duration::ZERO };
+        let time = deadline.saturating_sub(now).max(least).min(patience).min(LONGEST_TOGETHER);
         let most = (time * BYTES_PER_MILLI * self.speed).as_millis() as usize;
         let mut room = most;
         let mut fits = |job: &Replication| match job {

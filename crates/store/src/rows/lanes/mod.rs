@@ -48,7 +48,7 @@ const MOST_LANES: usize = 7;
 const TASKS_PER_LANE: usize = 3;
 const LEAST_CHANGES_PER_TASK: Threshold<usize> = Path::Sorting.at(16, 1);
 /// A larger arena is not kept for the next lot.
-const KEPT_BYTES: usize = 512 << 10;
+const KEPT_BYTES: usize = 256 << 10;
 /// A task writes out its pages after this many changes of indexes, if it has many.
 const ENTRIES_PER_STEP: usize = 32;
 
@@ -124,6 +124,7 @@ impl Lanes {
 
     /// Call it after each lot.
     pub fn tidy(&mut self) {
+        self.crew.pool.rest();
         for arena in self.arenas.iter_mut().chain(&mut self.crew.arenas) {
             if arena.allocated_bytes() > KEPT_BYTES { *arena = Bump::new() } else { arena.reset() }
         }
@@ -143,7 +144,7 @@ impl Crew {
         layouts: &'a Layouts,
         mut txns: &[Stamped],
     ) -> Result<Vec<Decoded<'a>>> {
-        arenas.resize_with(self.tools.len(), Bump::new);
+        arenas.resize_with(self.tools.len() * TASKS_PER_LANE, Bump::new);
         let share = txns.iter().map(|it| it.1.len()).sum::<usize>().div_ceil(arenas.len());
         let mut parts = Vec::from_iter((1..arenas.len()).map(|_| {
             let mut bytes = 0;
@@ -208,6 +209,7 @@ impl Crew {
                 }
             })
         });
+        pool.rest();
         edited.map_err(failure_of_edit)?.into_iter().collect::<Result<()>>()?;
 
         let mut uneven = Vec::from_iter(tools.iter_mut().flat_map(|it| it.editor.take_uneven()));

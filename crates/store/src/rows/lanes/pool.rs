@@ -8,14 +8,15 @@ use std::any::Any;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::thread::{self, JoinHandle};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::thread::{self, JoinHandle, Thread};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
-/// How long a thread looks for what it awaits before it sleeps. Waking it takes about as long.
-const SPIN: Duration = Duration::from_micros(60);
+/// Between the rounds of one lot, a thread stays awake for up to this long. It gives way to any other that wants
+/// its core. To wake it in a virtual machine can take longer than a whole round.
+const MOST_AWAKE: Duration = Duration::from_millis(2);
 
 /// It takes a lane's number.
 type Job<'a> = &'a (dyn Fn(usize) + Sync);
@@ -33,36 +34,40 @@ struct Shared {
     /// The count of rounds, and of the threads that are in the job. Both change only under the lock.
     rounds: AtomicU64,
     busy: AtomicUsize,
-    has_job: Condvar,
-    is_idle: Condvar,
+    /// Whether another round is about to come.
+    is_at_work: AtomicBool,
+    is_over: AtomicBool,
 }
 
 #[derive(Default)]
 struct State {
     /// With the number of lanes that may join it.
     job: Option<(Job<'static>, usize)>,
+    /// The thread that waits for it.
+    caller: Option<Thread>,
     panic: Option<Box<dyn Any + Send>>,
-    is_over: bool,
-}
-
-fn spin_until(is_there: impl Fn() -> bool) {
-    let began = Instant::now();
-    while !is_there() && began.elapsed() < SPIN {
-        std::hint::spin_loop();
-    }
 }
 
 impl Shared {
+    /// Whoever makes it true must then unpark this thread.
+    fn wait_until(&self, is_there: impl Fn() -> bool) {
+        let began = Instant::now();
+        while !is_there() {
+            match self.is_at_work.load(Relaxed) && began.elapsed() < MOST_AWAKE {
+                true => thread::yield_now(),
+                false => thread::park(),
+            }
+        }
+    }
+
     fn serve(&self, lane: usize) {
         let mut seen = 0;
         loop {
-            spin_until(|| self.rounds.load(Relaxed) != seen);
-            let mut state = self.state.lock();
-            self.has_job
-                .wait_while(&mut state, |it| !it.is_over && self.rounds.load(Relaxed) == seen);
-            if state.is_over {
+            self.wait_until(|| self.rounds.load(Relaxed) != seen || self.is_over.load(Relaxed));
+            if self.is_over.load(Relaxed) {
                 return;
             }
+            let state = self.state.lock();
             seen = self.rounds.load(Relaxed);
             let Some((job, _)) = state.job.filter(|it| lane < it.1) else { continue };
             self.busy.fetch_add(1, Relaxed);
@@ -71,7 +76,7 @@ impl Shared {
             let mut state = self.state.lock();
             state.panic = state.panic.take().or(panic);
             if self.busy.fetch_sub(1, Release) == 1 {
-                self.is_idle.notify_one();
+                state.caller.iter().for_each(Thread::unpark);
             }
         }
     }
@@ -104,6 +109,11 @@ impl Pool {
             .collect()
     }
 
+    /// Lets the threads sleep, since no round will come for a while.
+    pub fn rest(&self) {
+        self.shared.is_at_work.store(false, Relaxed);
+    }
+
     /// Runs the job as lane 0, and as each other that comes in time.
     fn share(&mut self, lanes: usize, job: Job<'_>) {
         if lanes <= 1 {
@@ -115,17 +125,16 @@ impl Pool {
         // job. Even after a panic, this takes the job back and then waits until none is busy.
         let lasting = unsafe { std::mem::transmute::<Job<'_>, Job<'static>>(job) };
         let mut state = shared.state.lock();
-        state.job = Some((lasting, lanes));
+        (state.job, state.caller) = (Some((lasting, lanes)), Some(thread::current()));
+        shared.is_at_work.store(true, Relaxed);
         shared.rounds.fetch_add(1, Relaxed);
         drop(state);
-        shared.has_job.notify_all();
+        self.threads.iter().take(lanes - 1).for_each(|it| it.thread().unpark());
         let panic = panic::catch_unwind(AssertUnwindSafe(|| job(0))).err();
         shared.state.lock().job = None;
-        spin_until(|| shared.busy.load(Acquire) == 0);
-        let mut state = shared.state.lock();
-        shared.is_idle.wait_while(&mut state, |_| shared.busy.load(Acquire) > 0);
-        if let Some(panic) = state.panic.take().or(panic) {
-            drop(state);
+        shared.wait_until(|| shared.busy.load(Acquire) == 0);
+        let panic = shared.state.lock().panic.take().or(panic);
+        if let Some(panic) = panic {
             panic::resume_unwind(panic);
         }
     }
@@ -144,8 +153,8 @@ impl Pool {
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        self.shared.state.lock().is_over = true;
-        self.shared.has_job.notify_all();
+        self.shared.is_over.store(true, Relaxed);
+        self.threads.iter().for_each(|it| it.thread().unpark());
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }

@@ -47,16 +47,30 @@ The price is memory: a change takes a little over twice as much in a lot. So a l
 
 ## Figures
 
-FIGURES
+These are of `meshrow-disk`'s example `drive`: a whole data directory on a disk, with no engine or network, fed faster than it can go for 4 to 14 s. So they are ceilings, and say nothing of lag. It had 4M of Larkspan's rows or 400,000 of `wide:3`. The variants ran alternately on an idle machine of 32 AMD EPYC cores, built without LTO.
+
+| Thousands of rows a second | No lanes | Lanes that slept between rounds |
+|---|---|---|
+| Narrow, 2 cores | 221, 247, 154 | None wake: 234, 220, 194 |
+| Narrow, 4 cores | 186, 207, 214 | 262, 276, 215 |
+| Narrow, 8 cores | 211, 217, 225 | 220, 239, 200 |
+| Wide, 4 cores | 40, 40, 41 | 52, 57, 41 |
+| Wide, 8 cores | 41, 42, 39 | 50, 58, 48 |
+
+**Seven lanes were no faster than three,** and took 1.6 times the CPU of none. Decoding a lot took as long as on one thread. The pool spun for 60 µs and then slept on a condition variable, which wakes its waiters one after another. Lanes now stay awake from a lot's first round to its last, and are each woken directly.
+
+**Wide rows.** A real node's wide row had cost twice the store's. Flat out, the data directory's writer took 24 µs, and the store alone took 23 to 39, by the load on its machine. Batches of 26 rows in place of 390 added 4 to 7% of CPU, and waiting for each to be due added 15% more. So we found no cost in the node itself. That profile was of a node at half its capacity, on a machine whose speed drifted. Index expressions are about 15% of a wide row. The rest is flat, and mostly checks, copies and frames of pages.
 
 ## Checks
 
 `crates/store/tests/lanes` merges random histories with 0, 1 and 7 lanes, and compares rows and versions with each other, and rows with plain SQLite. It catches the eleven bugs that `testing/mutants/bugs/lanes.toml` gives it, each within four seeds. The twelfth is for `subtrees.rs` in `pages`, which cuts trees of 512-byte pages.
 
-SEEDS
+It has run 6,700 new seeds, from 1,000 on.
 
 One of them failed, through a fault of the test. Each store ran its own delete, and one had a later prune point than the others, so they merged different transactions. Own writes are now made only at equal prune points, and their effects must be the same bytes.
 
 ## Next
 
-NEXT
+- The writer alone still takes about 1.9 µs of a narrow row: 0.6 to log and record its transaction, 0.4 for the queue of versions and its runs, 0.15 for frames' headers, and the rest waiting for the publisher and checkpoints. That bounds a node near 520,000 rows a second.
+- Inserts in key order all reach one subtree. Their records and index entries could be made in any lane.
+- Large transactions and forks have no lanes. While one is being prepared, the schedule merges small transactions singly.

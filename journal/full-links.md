@@ -29,6 +29,26 @@ A cut cannot be noticed in under a round trip either. Between Ashburn and Frankf
 
 No new message was needed. The three new fields end their frames, where 0.5.0 ignores them.
 
+## What it gains
+
+Simulated, at 6,000 rows a second, one run of 30 to 40 s each. Times are the p99 in ms of the writes that cross a bad link. "Before" ran on a first version of the link's model, in which a thin link was 7% thinner and streams never backed off.
+
+| Nine nodes in three regions | Before | After | The part that does it |
+|---|---|---|---|
+| Room for 2.7 copies | Over 40,000 | 100 | Room |
+| For 1.3, from 6 s after it narrows | Over 40,000 | 113 | Room, and fetchers for the first losses |
+| The same, with those 6 s | | 435 | |
+| For 0.8 | Over 40,000 | 18,000, with no snapshot | Overload and fetchers |
+| For 3.5, beside another origin's 10 MB | Over 40,000 | 103 | Weights |
+| Down for 2 s in every 4 | 1,128 | 233 | Trust |
+| The longest lag as a cut begins | 1,936 | 349 | Hedges |
+| Healthy nodes beside a half-cut one, against 116 in calm | 438 | 116, after the first 3 s | Cut off at home |
+| 20% loss; 30% | | 166; 228 | The transport |
+
+By itself, the first version of Room left the link of 1.3 copies 20 s behind: every node pulled what had been lost. With fetchers and quicker news of a queue it recovered, to between 160 and 320 ms. Sparing it backpressure's questions gave 117 to 160.
+
+The hand-over took 60 nodes in 60 regions from 429 to 141 ms. Weights also help good links: a load of 10 MB reached ten regions in 4.0 s with 1.1 copies, where it took 4.8 s and 2.0.
+
 ## Fewer copies on good links
 
 The target was 1.7 copies at today's lag, with a relay's death and 1% loss. We built parity, with the library `reed-solomon-erasure`: each plane carries one of three shards, and the first two entries each join any two. These are simulated, with 120 nodes in 20 regions, one run of 10 s each. [The patch](../experiments/broadcast/parity.patch) has them all.
@@ -62,7 +82,9 @@ We first took `reed-solomon-simd`. With it the simulation had not ended after se
 
 ## What is left
 
-- **A link that narrows suddenly** to 1.3 copies is 1 to 3 s late for about 4 s, while the first losses are made up.
+- **A link that narrows suddenly** to 1.3 copies is 1 to 3 s late for 3 to 6 s, while the first losses are made up.
+- **A flapping link is not always distrusted.** Two of seven later failures were met by a hedge, at up to 513 ms. Probably the late answers at the link's return pass for a queue.
+- **The hand-over ends to see whether it is still needed,** which makes that region's writes late for a second or two, every 16 minutes at best.
 - **A starved machine looks like a queue,** so spare copies to it stop. An entry's death in such a region then costs a detour or a second, and not a few milliseconds.
 - **A backlog** still reaches many regions through [a tree of pulls](bugs/heavy_data_reaches_many_regions_late.md). Its author could push it instead, handing each batch to another region to copy, as it does with live loads. That uses every uplink in two hops. It needs a window of about 8 MiB, so that inboxes keep what comes out of order, and pulls must stand aside meanwhile.
 - **Decrees** still [lie in their publisher's order](bugs/schema_change_behind_large_write_delays_others.md). A way of their own would not be enough for a schema change, which promise 5 puts after its node's earlier writes. There, a write must depend only on changes to its own tables. Seals and other decrees could go in a second origin of each voter, but reports, seals and the end of a run all assume one origin for each run. Neither is built.

@@ -9,5 +9,5 @@
 **Cause.** Pulls form a tree in which each node feeds two others, so each gets half an uplink, and the leaves' uplinks are idle. Each level also
 trails the one above it by about one answer.
 
-**Open.** Turning peers out of their places less often changed little. A node would have to pull different parts from several peers at once, which [only large transactions do](../swarm.md) so far.
+**Open.** Turning peers out of their places less often changed little. A node would have to pull different parts from several peers at once, which [only large transactions do](../swarm.md) so far. Or its author could [push the backlog as it does a live load](../full-links.md#what-is-left), which is not built either.
 `known_issue_a_backlog_that_takes_a_link_twelve_seconds_reaches_many_regions_late` in `testing/sim/tests/sim/relays.rs` shows it, and is expected to fail.

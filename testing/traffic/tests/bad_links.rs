@@ -37,7 +37,7 @@ fn a_link_with_little_room_beyond_one_copy_is_prompt_again_soon_after_it_narrows
 
 #[test]
 fn a_region_with_a_thin_link_sends_one_copy_and_not_one_for_each_other_region() {
-    let report = play_on("--nodes 40 --regions 40", "--scenario thin --settle 5 --seconds 10");
+    let report = play_on("--nodes 60 --regions 60", "--scenario thin --settle 5 --seconds 9");
     assert!(p99_over_bad_links(&report) <= 250.0, "{report:?}");
 }
 

@@ -36,11 +36,10 @@ Simulated, at 6,000 rows a second, one run of 30 to 40 s each. Times are the p99
 | Nine nodes in three regions | Before | After | The part that does it |
 |---|---|---|---|
 | Room for 2.7 copies | Over 40,000 | 100 | Room |
-| For 1.3, from 6 s after it narrows | Over 40,000 | 113 | Room, and fetchers for the first losses |
-| The same, with those 6 s | | 435 | |
+| For 1.3, from 10 s after it narrows, six seeds | Over 40,000 | 103 to 124 in four; 755; 5,243 | Room, and fetchers for the first losses |
 | For 0.8 | Over 40,000 | 18,000, with no snapshot | Overload and fetchers |
 | For 3.5, beside another origin's 10 MB | Over 40,000 | 103 | Weights |
-| Down for 2 s in every 4 | 1,128 | 233 | Trust |
+| Down for 2 s in every 4 | 1,128 | 192 | Trust |
 | The longest lag as a cut begins | 1,936 | 349 | Hedges |
 | Healthy nodes beside a half-cut one, against 116 in calm | 438 | 116, after the first 3 s | Cut off at home |
 | 20% loss; 30% | | 166; 228 | The transport |
@@ -73,6 +72,7 @@ We first took `reed-solomon-simd`. With it the simulation had not ended after se
 - **Judging each link by itself.** A full link loses asks, so its entry is doubted, and the next entry's link begins with no history and all spare copies. Room is now kept for each region and plane.
 - **We looked only at what enters a region.** With 3 or 20 regions that seemed enough. With 60, one write of 3 kB leaves as 59 copies, which is 0.4 s of a thin link. The answers that came in were late behind those, so senders elsewhere gave up too, and 300 nodes stayed 2 to 3 s behind. Hence the hand-over.
 - **Our own repairs made the jam.** As a link narrowed, hedges and resent batches tripled the load, and kept it overflowing for so long that pushes were stopped. Both now wait while an answer is late, and a fleet of over eight regions hedges 80 ms later.
+- **A link's return looked like a queue,** since what had been held up came late. That switched off the detour just before the next failure. Answers now count for nothing in the first second.
 - **Backpressure's questions took a quarter of a thin link,** and asked more often the later it was. A member behind one is now asked twice a second.
 - **Guessing from an idle link that the region has caught up.** Pulls that only keep up leave a link busy too, so pushes never came back. The entry now says so.
 - **Spare copies came back and took all of bulk's room,** since bulk keeps a shorter queue than the one that stops them. While they are returning, 15 ms for 0.4 s stops them too.
@@ -82,8 +82,9 @@ We first took `reed-solomon-simd`. With it the simulation had not ended after se
 
 ## What is left
 
-- **A link that narrows suddenly** to 1.3 copies is 1 to 3 s late for 3 to 6 s, while the first losses are made up.
-- **A flapping link is not always distrusted.** Two of seven later failures were met by a hedge, at up to 513 ms. Probably the late answers at the link's return pass for a queue.
+- **A link that narrows suddenly** to 1.3 copies is 0.3 to 3 s late for up to 8 s, while the first losses are made up.
+- **A link that flaps twice a second** has a p99 of 650 ms. In the model each cut breaks its connections, and the answers that wait for new ones probably pass for a queue.
+- **A bulk edit holds up its origin's later writes** for as long as the spare room needs. That is probably why two seeds of six had a spell of 1.5 and 6 s on the link of 1.3 copies.
 - **The hand-over ends to see whether it is still needed,** which makes that region's writes late for a second or two, every 16 minutes at best.
 - **A starved machine looks like a queue,** so spare copies to it stop. An entry's death in such a region then costs a detour or a second, and not a few milliseconds.
 - **A backlog** still reaches many regions through [a tree of pulls](bugs/heavy_data_reaches_many_regions_late.md). Its author could push it instead, handing each batch to another region to copy, as it does with live loads. That uses every uplink in two hops. It needs a window of about 8 MiB, so that inboxes keep what comes out of order, and pulls must stand aside meanwhile.

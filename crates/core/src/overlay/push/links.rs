@@ -499,9 +499,12 @@ impl<T: Clone> Links<T> {
         // A peer that only stood still answers the earliest asks first, and a full link loses asks too.
         let was_out = link.doubted || link.awaited.is_some_and(|(_, tries)| tries >= TRIES);
         let has_lost_asks = link.unanswered_since.is_some_and(|it| asked_at > it + 2 * SLACK);
-        let is_full = self.rooms.any(link.ways, |it| it.is_full(now));
+        let silent_since = link.unanswered_since.unwrap_or(now);
+        let is_full =
+            self.rooms.any(link.ways, |it| it.is_full(now) || it.has_news_since(silent_since));
         if was_out && has_lost_asks && !link.near && !is_full {
             link.trust.lose(now, DISTRUST);
+            self.rooms.each(link.ways, |room| room.on_return(now));
         }
         self.rooms.each(link.ways, |room| {
             room.on_answer(now, sample);

@@ -45,6 +45,8 @@ const RISE: (Micros, Micros) = (500 * MILLI, 16 * SECOND);
 /// Without an answer for this long, nothing shows that there is still reason for a limit. The link may
 /// also have come to work only one way, so that no pull crosses it.
 const LAPSE: Micros = 4 * SECOND;
+/// What was held up by a failure arrives late for this long afterwards, with no queue.
+const SETTLING: Micros = SECOND;
 /// After a queue, silence is put down to it for this long, and not to a failure.
 const CONGESTED: Micros = 2 * SECOND;
 /// Pulls take about this long to bring what it has cost.
@@ -91,6 +93,7 @@ pub struct Room {
     /// The quickest answers of this epoch and the last, and when this one ends.
     quickest: ([Option<Micros>; 2], Micros),
     answered_at: Micros,
+    settles_at: Micros,
     late_since: Option<Micros>,
     /// The same for the queue that bulk keeps, with how many answers have shown it.
     busy_since: Option<(Micros, u32)>,
@@ -115,6 +118,16 @@ impl Room {
         self.sample.0 += 1;
     }
 
+    /// Whether word of a lost batch has come since then, so that the link was not down.
+    pub fn has_news_since(&self, then: Micros) -> bool {
+        self.dropped_at.is_some_and(|at| at > then)
+    }
+
+    /// The link works again, after a failure.
+    pub fn on_return(&mut self, now: Micros) {
+        (self.settles_at, self.late_since, self.busy_since) = (now + SETTLING, None, None);
+    }
+
     /// So many batches did not arrive. News of that may itself show a round trip.
     pub fn on_missed(&mut self, now: Micros, count: usize, round_trip: Option<Micros>) {
         self.sample.1 += count as u32;
@@ -123,6 +136,10 @@ impl Room {
     }
 
     pub fn on_answer(&mut self, now: Micros, round_trip: Micros) {
+        if now < self.settles_at {
+            self.sample = (0, 0);
+            return;
+        }
         let ([this, last], ends) = &mut self.quickest;
         if now >= *ends {
             (*last, *ends) = (this.take(), now + EPOCH);

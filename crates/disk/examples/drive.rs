@@ -122,8 +122,9 @@ fn main() {
         });
         let own = scope.spawn(|| write_own(disk, args.own, &is_over));
         while lags.len() < txns.len() {
-            let Notice::Event(Event::Committed(done)) = host.notices.recv().unwrap() else {
-                panic!("the disk failed, or skipped a transaction")
+            let done = match host.notices.recv().unwrap() {
+                Notice::Event(Event::Committed(done)) => done,
+                other => panic!("the disk failed, or skipped a transaction: {other:?}"),
             };
             let now = started.elapsed();
             let peers =

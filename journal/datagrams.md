@@ -1,6 +1,6 @@
 # Datagrams beside TCP
 
-**In short.** In TCP, one lost packet holds up all later writes for a round trip. With 1% loss, that made the slowest writes 70 to 130 ms late. Sending them by UDP cut that to about 22. TCP remains for large data, and for networks that block UDP.
+**In short.** In TCP, one lost packet holds up all later writes for a round trip. With 1% loss, that made the slowest writes 70 to 130 ms late. Sending them by UDP cut that to about 22. TCP remains for large data, and for networks that block UDP. The rules for loss and congestion below have [since been replaced](lossy-or-full.md).
 
 ## The problem
 

@@ -219,7 +219,7 @@ impl Sender<'_> {
         let options = SockRef::from(&socket);
         options.set_tcp_user_timeout(Some(self.shared.timeouts.stall))?;
         options.set_tcp_notsent_lowat(KERNEL_BACKLOG)?;
-        kernel::retry_steadily(&socket)?;
+        let _ = kernel::retry_steadily(&socket);
         // The usual algorithms slow to some 70 KB/s at 1% loss across the world, and BBR does not.
         // A kernel that does not offer it keeps its default.
         let _ = options.set_tcp_congestion(b"bbr");

@@ -25,7 +25,8 @@ pub(super) fn bind(addr: SocketAddr) -> io::Result<[UdpSocket; 2]> {
         let socket = Socket::new(Domain::for_address(addr), Type::DGRAM.nonblocking(), None)?;
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         socket.set_send_buffer_size(BUFFER_BYTES)?;
-        kernel::have_stamped(&socket)?;
+        // Without stamps, a wait in this socket counts as a queue on the path.
+        let _ = kernel::have_stamped(&socket);
         io::Result::Ok(socket)
     };
     let (urgent, patient) = (new()?, new()?);

@@ -13,13 +13,13 @@ use crate::Action;
 const FLAP: Duration = Duration::from_secs(2);
 
 impl Scene<'_> {
-    /// The second region loses packets each way.
+    /// One region loses packets each way.
     pub async fn loss(&self) -> Result<Trouble> {
         let loss_percent = self.run.options.loss_percent;
         self.bottleneck(Bottleneck { loss_percent, ..Bottleneck::default() }).await
     }
 
-    /// All of the second region's traffic shares one thin link.
+    /// All of one region's traffic shares one thin link.
     pub async fn thin(&self) -> Result<Trouble> {
         self.bottleneck(Bottleneck { mbit: self.run.options.thin_mbit, ..Bottleneck::default() })
             .await
@@ -40,8 +40,12 @@ impl Scene<'_> {
         self.converge(Vec::new(), end).await
     }
 
+    /// It is at a region without a busy writer if there is one, so that more comes in than goes out.
     async fn bottleneck(&self, link: Bottleneck) -> Result<Trouble> {
-        let link = Bottleneck { at: self.run.fleet.regions()[1].into(), ..link };
+        let (run, mut regions) = (self.run, self.run.fleet.regions());
+        let region_of = |node: &usize| &*run.fleet.members[run.writer_for(*node)].host.region;
+        regions.sort_by_key(|it| run.data.busy_nodes().iter().any(|node| region_of(node) == *it));
+        let link = Bottleneck { at: regions[0].into(), ..link };
         self.endure(Verb::Bottleneck(link), self.at..self.usual_end()).await?;
         self.converge(Vec::new(), self.usual_end()).await
     }

@@ -174,7 +174,8 @@ impl<'a> Writer<'a> {
                 let ended = now();
                 shared.queue.lock().gathering.after_batch(ended);
                 self.lone_client.after_batch(began, ended, is_alone);
-                if let Some(is_strained) = self.strain.after_batch(ended, cpu_time) {
+                let totals = || (cpu_time(), shared.stats.lock().rows_applied);
+                if let Some(is_strained) = self.strain.after_batch(ended, totals) {
                     shared.wants_evaluations.store(is_strained, Relaxed);
                 }
                 if replica.fleet_state.format() != format {

@@ -11,6 +11,9 @@ use meshrow_core::threshold::{Path, Threshold};
 const SCALE: Threshold<f32> = Path::Sorting.at(1.0, 0.0);
 const PERIOD: Threshold<Duration> = Path::Sorting.at(Duration::from_millis(20), Duration::ZERO);
 
+/// A writer whose batches have fewer rows counts as that much less busy. Its time goes to commits, or to
+/// [staying awake](super::lone_client), and its clients would only wait longer.
+const FULL_BATCH_ROWS: f32 = 500.0;
 /// With fewer cores, the clients' threads would take the writer's.
 const LEAST_CORES: usize = 3;
 
@@ -23,26 +26,32 @@ pub fn usual_load() -> f32 {
 pub struct Strain {
     /// See [`Options::evaluate_from`](crate::Options::evaluate_from).
     from: f32,
-    /// When the period began, and the writer's CPU time then.
-    began: (Duration, Duration),
+    /// When the period began, with the writer's CPU time and its count of rows then.
+    began: (Duration, Duration, u64),
+    batches: u32,
     is_strained: bool,
 }
 
 impl Strain {
     pub fn new(from: f32) -> Self {
-        Self { from: from * SCALE.get(), began: Default::default(), is_strained: false }
+        Self { from: from * SCALE.get(), began: Default::default(), batches: 0, is_strained: false }
     }
 
-    /// Gives the decision, if it has changed.
+    /// Gives the decision, if it has changed. `totals` gives the writer's CPU time and rows so far.
     pub fn after_batch(
         &mut self,
         now: Duration,
-        cpu_time: impl FnOnce() -> Duration,
+        totals: impl FnOnce() -> (Duration, u64),
     ) -> Option<bool> {
+        self.batches += 1;
         let period = Some(now - self.began.0).filter(|it| *it > PERIOD.get())?;
-        let (_, before) = std::mem::replace(&mut self.began, (now, cpu_time()));
+        let ((cpu, rows), (_, cpu_before, rows_before)) = (totals(), self.began);
+        self.began = (now, cpu, rows);
+        let load = cpu.saturating_sub(cpu_before).div_duration_f32(period);
+        let size =
+            rows.saturating_sub(rows_before) as f32 / std::mem::take(&mut self.batches) as f32;
         let least = if self.is_strained { self.from / 2.0 } else { self.from };
-        let is_strained = self.began.1.saturating_sub(before).div_duration_f32(period) >= least;
+        let is_strained = load.min(size / FULL_BATCH_ROWS) >= least;
         (std::mem::replace(&mut self.is_strained, is_strained) != is_strained)
             .then_some(is_strained)
     }
@@ -53,12 +62,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn help_begins_at_a_high_load_and_goes_on_until_it_is_low() {
-        let (mut strain, mut now, mut cpu) = (Strain::new(0.6), Duration::ZERO, Duration::ZERO);
-        let decisions = [50, 70, 40, 20, 50].map(|busy| {
-            (now, cpu) = (now + Duration::from_millis(100), cpu + Duration::from_millis(busy));
-            strain.after_batch(now, || cpu)
+    fn help_begins_at_a_high_load_of_large_batches_and_goes_on_until_either_is_low() {
+        let (mut strain, mut now, mut totals) =
+            (Strain::new(0.6), Duration::ZERO, (Duration::ZERO, 0));
+        let periods = [(50, 999), (99, 128), (70, 999), (40, 200), (20, 999), (70, 999), (99, 16)];
+        let decisions = periods.map(|(busy, rows)| {
+            now += Duration::from_millis(100);
+            totals = (totals.0 + Duration::from_millis(busy), totals.1 + rows);
+            strain.after_batch(now, || totals)
         });
-        assert_eq!(decisions, [None, Some(true), None, Some(false), None]);
+        assert_eq!(decisions, [None, None, Some(true), None, Some(false), Some(true), Some(false)]);
     }
 }

@@ -85,11 +85,12 @@ fn take(
 
 /// A node that takes evaluations, a twin that runs all through SQL in the same order, and plain SQLite.
 struct World {
+    /// They are dropped first, since the file would wait for them as it closes.
+    unshown: VecDeque<Ended>,
     node: Node,
     twin: Node,
     plain: Plain,
     evaluators: Evaluators,
-    unshown: VecDeque<Ended>,
     time: u64,
 }
 
@@ -307,6 +308,37 @@ fn only_a_scripts_fixed_time_is_read_before_the_writers_turn() {
             node.rows("t")
         });
         assert_eq!((early, node.db.count_evaluated()), (late, 1), "{value}");
+    }
+}
+
+#[test]
+fn no_evaluation_outlasts_a_forks_pages_or_another_spelling_of_its_key() {
+    let read = Statement::new("UPDATE t SET a = ? WHERE k = 1 RETURNING k, b", [0.into()]);
+    for (is_forked, sql) in [(true, "UPDATE t SET b = 7"), (false, "UPDATE t SET k = 1.0")] {
+        let fill = "INSERT INTO t SELECT 1, 0, 0".into();
+        let (mut node, evaluators) =
+            lender("CREATE TABLE t (k PRIMARY KEY, a, b)", std::slice::from_ref(&read));
+        node.run(2, &[fill], Limits::default()).unwrap();
+        let request = Request::Statements(vec![read.clone()].into());
+        let run = |node: &mut Node, evaluation, time| {
+            let stamp = node.stamp(time);
+            summary(node.batch(|db| take(db, &request, evaluation, stamp, true))).unwrap().0
+        };
+        let evaluate = || Some(evaluators.evaluate(&request, &Limits::default()).unwrap());
+        let first = run(&mut node, evaluate(), 3);
+        let (evaluation, stamp) = (evaluate(), node.stamp(4));
+        if is_forked {
+            let pages = node.still().unwrap().finish().unwrap();
+            let mut fork = Database::fork(pages, node.dir.path()).unwrap();
+            fork.begin()
+                .and_then(|()| fork.run_local(&[sql.into()], stamp, &Limits::default()))
+                .unwrap();
+            fork.commit().and_then(|()| node.db.replace_with(&fork)).unwrap();
+        } else {
+            node.write(4, &[sql]);
+        }
+        let found = run(&mut node, evaluation, 5);
+        assert!(found != first && found == run(&mut node, None, 6), "{sql}: {found:?}");
     }
 }
 

@@ -62,7 +62,7 @@ Undo was checked thinly: 66 results in all, of which one had been forced past an
 
 `two_halves_that_both_wrote_merge_under_readers_and_writers` failed in one of three runs of CI, after every check of the rows had passed. It wants n0 and n2 each to count a snapshot. The logs show that n1 and n2 merged one, while n0 got the rows without. The planner that chooses between a snapshot and a replay is as in 0.5.0.
 
-We tried accepting either node of the larger half. A second reader, a model, rejected that: a side should keep in step, and the test is what notices if it does not. That version also failed two of three runs on a nearly idle machine, whose logs we did not keep, and passed six run side by side. So the test is unchanged, and the fault is open. Next, log why a node does not follow its side, and see whether a quick machine replays where the test expects a snapshot.
+We tried accepting either node of the larger half. A second reader, a model, rejected that: a side should keep in step, and the test is what notices if it does not. That version also failed two of three runs on a nearly idle machine, whose logs we did not keep, and passed six run side by side. So the test is unchanged, and it turned out to show [a fault of the product](bugs/own_writes_count_as_strain.md).
 
 ## The main job on 60 processes
 

@@ -29,7 +29,20 @@ All but the last lost on paper.
 
 ## Figures
 
-They have yet to be measured on a quiet machine. [The benchmark](../docs/internals/benchmark.md#followers) does that.
+These come from one run of [the benchmark](../docs/internals/benchmark.md#followers) with 4M rows, 6,000 row changes a second and TLS. Each node had one core of a machine whose load was 130, and moments did not yet keep their answers. So only the bytes and the CPU can be trusted. **The targets for lag and for 1,000 followers have not been measured.**
+
+| Measure | Target | Measured |
+|---|---|---|
+| Bytes after an upstream's restart, with 1,000 rows changed | 2 MB | 1.05 MB |
+| Current again after that | 3 s | **3.5 s** |
+| Lag that a follower adds at p99 | 5 ms | **12 to 757 ms,** by phase. The median was 0 to 4.4 ms |
+| The first copy | | 415 MB in 18 s |
+| A stream | | 257 kB a second |
+| The upstream's CPU with 0, 1 and 101 followers | | 0.30, 0.30 and 0.78 cores |
+
+In the phase after the first copy, the upstream itself lagged by up to 4.6 s. The cause was not found. The follower was then writing its new file to the same disk.
+
+The floor for 1,000 streams is 257 MB a second, which is under 0.2 cores of AES-GCM, and one write to a socket for each stream and round. At about 5 µs each, 250,000 writes a second take 1.25 cores.
 
 ## What testing found
 

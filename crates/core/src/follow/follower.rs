@@ -12,6 +12,9 @@ use crate::ids::{MILLI, Micros, SECOND};
 
 /// The rest after every upstream has failed, at first and at most.
 const RETRY: (Micros, Micros) = (100 * MILLI, SECOND);
+/// It leaves an upstream that answers once this many attempts in a row have given no stream. A run of
+/// schema changes ends several, and would do so at any other upstream too.
+const MOST_ENDINGS: u32 = 8;
 /// While what it has received is this stale, it looks this often for a fresher upstream.
 const STALE: Micros = 10 * SECOND;
 /// A beat that makes it less stale by less than this is dropped, so that a cut-off upstream lets the
@@ -278,8 +281,7 @@ impl<T> Follower<T> {
         if was_looking {
             (self.looks_left, self.look_at) = (self.looks_left - 1, None);
         }
-        // An upstream that has changed its schema closes the stream, and then says that the place is gone.
-        if ending == Ending::Failed || self.failures > 2 || was_looking {
+        if ending == Ending::Failed || self.failures > MOST_ENDINGS || was_looking {
             self.attempt.upstream = (attempt.upstream + 1) % self.upstreams;
         }
         let rounds = self.failures.saturating_sub(2) / self.upstreams as u32;

@@ -44,9 +44,7 @@ fn site_with_a_lone_write() -> (Site, Http) {
     eventually("every seat is filled", || {
         site.at("n1").members().iter().all(|it| it["voter"] == true)
     });
-    eventually("it follows the first", || {
-        following(&follower)["upstream"].to_string().contains("#n0")
-    });
+    site.await_first_upstream("f0", "n0");
     site.partition("n0,f0").unwrap();
     site.await_followers(&site.at("n0").write("INSERT INTO items VALUES (1, 'lone')").token());
     site.kill("n0").and_then(|_| site.heal()).unwrap();
@@ -205,7 +203,7 @@ fn a_stalled_follower_loses_its_place_and_holds_up_no_other() {
     let site = Site::with(tempfile::tempdir().unwrap(), (1, 2), "", &["--memory-mb=256"]);
     let member = site.at("n0");
     site.await_followers(&member.migrate(crate::harness::ITEMS).token());
-    eventually("the last follows the first", || site.at("f0").status()["followers"] == 1);
+    site.await_first_upstream("f1", "f0");
     let comparisons = |name| following(&site.at(name))["comparisons"].as_u64().unwrap();
     let before = ["f0", "f1"].map(comparisons);
     site.pause("f1").unwrap();

@@ -1,6 +1,9 @@
 //! Followers, and how they compare their rows with an upstream's.
 
-use meshrow_core::follow::{self, Answer, Answers, Ask, Tree};
+use meshrow_core::follow::{
+    self, Answer, Answers, Ask, Cursor, Ending, Follower, Place, Ring, Step, Tree,
+};
+use meshrow_core::ids::SECOND;
 use meshrow_core::rows::Value;
 use meshrow_sim::followers::table::{COLUMNS, MapTable, Rows};
 use meshrow_sim::followers::{self, Counts};
@@ -64,4 +67,40 @@ fn an_upstream_refuses_a_question_about_nodes_that_it_lacks() {
         assert!(answers.answer(&mut table, &tree, &Ask::Children { level, nodes }).is_err());
     }
     assert!(answers.answer(&mut table, &tree, &Ask::Rows(vec![(7, 1)])).is_err());
+}
+
+#[test]
+fn a_place_of_another_epoch_is_gone_though_its_number_fits() {
+    let (mut ring, place) = (Ring::new(1 << 20), Place { epoch: 1, at: 5 });
+    let mut cursor = Cursor::new(place, vec![1]);
+    ring.cut(Some(place));
+    assert!(ring.read(&mut cursor, 0).is_ok());
+    ring.cut(Some(Place { epoch: 2, ..place }));
+    assert!(ring.read(&mut cursor, 0).is_err());
+}
+
+#[test]
+fn after_a_boot_it_answers_only_once_it_has_shown_all_that_came_before() {
+    let (mut follower, boot) = (Follower::<()>::new(1, 0, false, 0), 100 * SECOND);
+    follower.on_opened(boot, false);
+    for fresh_at in [None, Some(boot - 1), Some(boot)] {
+        assert!(!follower.may_answer());
+        follower.on_shown(fresh_at);
+    }
+    assert!(follower.may_answer());
+}
+
+#[test]
+fn a_run_of_schema_changes_does_not_drive_it_from_its_upstream() {
+    let mut follower = Follower::new(2, 0, false, 0);
+    follower.on_opened(0, true);
+    for now in (0..5).map(|it| it * SECOND) {
+        let Step::Compare(attempt, _) = follower.step(now) else { panic!("it must compare") };
+        assert_eq!(attempt.upstream, 0);
+        follower.on_compared(attempt, now, Place::default(), ());
+        follower.take_due(now, |()| true).unwrap();
+        follower.on_shown(None);
+        let Step::Stream(attempt, _) = follower.step(now) else { panic!("it must stream") };
+        follower.on_ended(attempt, now, Ending::Gone);
+    }
 }

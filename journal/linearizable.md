@@ -102,7 +102,6 @@ The Rust client took any conflict for a refusal of its new key, and sent the wri
 - **The leader is the first voter that is up.** It should be near the clients, or at the centre of the voters.
 - **A large plain write just before a claim can stall all claims.** The leader runs a request once it holds the request's causes, and the acceptors must then get them. It should wait until most voters do.
 - **An undo's reservation does not wait for pending bundles,** so it can miss a mixed transaction's change to its rows. That change then merges as a concurrent write.
-- **Expiry** needs the leader to sweep. Until then such tables refuse deadlines and leases.
 - **`import`** makes batches of up to 1 MiB, so wide rows can exceed the leader's limit.
 - **History** keeps no bundles. Its list blames the gap on a former member, and an undo needs force once the log has dropped a later bundle.
 - **Power cuts** are tested only in the simulators.

@@ -141,8 +141,8 @@ pub(crate) fn check_stored(table: &Table) -> Result<(), Error> {
             refuse!("a table can have each option, and a lease, only once");
         }
     }
-    if table.is_linearizable() && table.lease_column().or(table.deadline_column()).is_some() {
-        refuse!("a linearizable table cannot have a lease or a deadline");
+    if table.is_linearizable() && table.lease_column().is_some() {
+        refuse!("a linearizable table cannot have a lease, which one node ends by itself");
     }
     Ok(())
 }

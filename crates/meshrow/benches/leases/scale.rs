@@ -1,5 +1,7 @@
 //! 100,000 leases, and a million rows that expire together.
 
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -21,56 +23,64 @@ async fn rows_applied(node: &Client) -> Result<u64> {
 
 /// Waits until a query gives this number, and says when that was.
 async fn time_of(node: &Client, sql: &str, wanted: i64) -> Result<f64> {
+    let began = now();
     while number(node, sql).await? != wanted {
-        sleep(Duration::from_millis(50)).await;
+        ensure!(now() < began + 300.0, "{sql} never gave {wanted}");
+        sleep(Duration::from_millis(100)).await;
     }
     Ok(now())
 }
 
-async fn register(node: &Client, count: usize) -> Result<Vec<Lease>> {
-    let mut leases = Vec::new();
-    for at in 0..count {
-        let lease = node.lease(TTL).await?;
-        node.execute(&[Statement::new(REGISTER, [format!("s{at}").into(), lease.id().into()])])
-            .await?;
-        leases.push(lease);
+/// Registers some leases, and renews them three times a TTL until the `end`. Gives each renewal's start
+/// and length.
+async fn agents(node: Client, count: usize, end: Arc<OnceLock<f64>>) -> Result<Vec<(f64, f64)>> {
+    let (mut due, mut times) = (VecDeque::<(f64, Lease)>::new(), Vec::new());
+    while end.get().is_none_or(|end| now() < *end) {
+        let sent = now();
+        let lease = if let Some((_, lease)) = due.pop_front_if(|it| it.0 <= sent) {
+            lease.renew().await?;
+            times.push((sent, now() - sent));
+            lease
+        } else if due.len() < count {
+            let lease = node.lease(TTL).await?;
+            node.execute(&[Statement::new(REGISTER, ["shop".into(), lease.id().into()])]).await?;
+            lease
+        } else {
+            sleep(Duration::from_secs_f64(due[0].0 - sent)).await;
+            continue;
+        };
+        due.push_back((sent + TTL as f64 / 3.0, lease));
     }
-    Ok(leases)
+    Ok(times)
 }
 
 pub async fn renewals() -> Result<()> {
     let Stage { fleet, nodes, .. } = &Stage::up(5, 5).await?;
-    let (began, each) = (now(), LEASES / CONNECTIONS / nodes.len());
+    let (began, each, end) = (now(), LEASES / CONNECTIONS / nodes.len(), Arc::new(OnceLock::new()));
     let clients = nodes.iter().flat_map(|node| [node; CONNECTIONS]);
-    let groups = try_join_all(clients.map(|node| register(node, each))).await?;
+    let tasks =
+        Vec::from_iter(clients.map(|it| tokio::spawn(agents(it.clone(), each, end.clone()))));
+    for node in nodes {
+        time_of(node, "SELECT count(*) FROM instances", LEASES as i64).await?;
+    }
     println!("{LEASES} leases were registered in {:.1} s", now() - began);
-    let healthy = "SELECT count(*) FROM healthy";
-    time_of(&nodes[0], healthy, LEASES as i64).await?;
-    let before = try_join_all(nodes.iter().map(rows_applied)).await?;
-    let renewers = groups.into_iter().map(|leases| {
-        tokio::spawn(async move {
-            let (mut turns, mut times) =
-                (interval(Duration::from_secs(TTL / 6) / each as u32), Vec::new());
-            for lease in leases.iter().cycle().take(8 * each) {
-                turns.tick().await;
-                let sent = now();
-                lease.renew().await?;
-                times.push(now() - sent);
-            }
-            anyhow::Ok(times)
-        })
-    });
-    let began = now();
-    let times = try_join_all(renewers).await?.into_iter().collect::<Result<Vec<_>>>()?.concat();
-    let (last, after) = (now(), try_join_all(nodes.iter().map(rows_applied)).await?);
+    sleep(Duration::from_secs(2)).await;
+    let (before, began) = (try_join_all(nodes.iter().map(rows_applied)).await?, now());
+    let last = *end.get_or_init(|| began + TTL as f64 + 10.0);
+    let times = try_join_all(tasks).await?.into_iter().collect::<Result<Vec<_>>>()?.concat();
+    let times = times.into_iter().filter(|it| it.0 > began).map(|it| it.1).collect();
     println!("renewals for {:.0} s: {}", last - began, spread(times));
+    let after = try_join_all(nodes.iter().map(rows_applied)).await?;
+    let healthy = "SELECT count(*) FROM healthy";
     ensure!(before == after, "renewals wrote rows: {before:?}, then {after:?}");
     ensure!(number(&nodes[0], healthy).await? == LEASES as i64, "leases were lost");
     println!("they wrote no row, and every lease stands");
+    let paused = now();
     fleet.pause("n4")?;
     let hidden = time_of(&nodes[0], "SELECT count(*) FROM meshrow_presence", 4).await?;
-    println!("a paused node's {} leases were hidden after {:.1} s", LEASES / 5, hidden - last);
-    let ended = time_of(&nodes[0], "SELECT EXISTS (SELECT 1 FROM meshrow_live_leases)", 0).await?;
+    println!("a paused node's {} leases were hidden after {:.1} s", LEASES / 5, hidden - paused);
+    let ended =
+        time_of(&nodes[0], "SELECT count(*) FROM meshrow_leases", LEASES as i64 / 5).await?;
     println!(
         "the others had all ended {:.2} s after the last one's TTL",
         ended - last - TTL as f64
@@ -103,14 +113,11 @@ async fn small_writes(nodes: Vec<Client>, until: impl Future) -> Result<Vec<(f64
 
 pub async fn expiry() -> Result<()> {
     let Stage { nodes, .. } = &Stage::up(3, 3).await?;
-    let deadline = now().floor() + 40.0;
-    let fill = "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 50000)
+    let deadline = now().floor() + 45.0;
+    let fill = "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < ?)
         INSERT INTO bans SELECT hex(randomblob(8)), datetime(?, 'unixepoch') FROM n";
-    for _ in 0..BANS / 50_000 {
-        nodes[0]
-            .wait(&nodes[0].execute(&[Statement::new(fill, [deadline.into()])]).await?.token)
-            .await?;
-    }
+    let filled = nodes[0].execute(&[Statement::new(fill, [BANS.into(), deadline.into()])]).await?;
+    nodes[0].wait(&filled.token).await?;
     ensure!(now() < deadline - 5.0, "the rows took too long to load");
     let (before, mut cleared) = (rows_applied(&nodes[0]).await?, Ok(Vec::new()));
     let empty = nodes.iter().map(|it| time_of(it, "SELECT EXISTS (SELECT 1 FROM bans)", 0));

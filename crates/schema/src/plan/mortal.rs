@@ -151,7 +151,8 @@ pub(super) fn check_options(table: &Table) -> Result<(), Error> {
         if !table.regular_columns().iter().any(is_time) || has_collation(table, deadline) {
             refuse!("the deadline {name} must be a TIMESTAMPTZ, with no collation or expression");
         }
-        if !table.is_key(deadline.id) {
+        // The leader runs a sweep after any renewal that it has taken.
+        if !table.is_key(deadline.id) && !table.is_linearizable() {
             refuse!(
                 "the deadline must be in the primary key, or one node could delete a row while \
                  another renews it. Write {}. To renew a row, update {name} or insert a later one",

@@ -81,3 +81,31 @@ fn a_fleet_of_one_sweeps_in_batches_until_the_option_is_dropped() {
     }
     assert_eq!(node.rows(BANNED), names(&["kept", "long"]));
 }
+
+#[test]
+fn on_a_linearizable_table_any_column_is_a_deadline_and_no_sweep_beats_a_renewal() {
+    let holds = "CREATE TABLE holds (name TEXT PRIMARY KEY, until TIMESTAMPTZ)
+        WITH (consistency = 'linearizable', ttl_expiration_expression = 'until')";
+    let fleet = fleet_with(3, 1, holds);
+    let decided = |node: usize, sql: &str| {
+        let (key, mut reply) = (meshrow_client::new_key(), None);
+        eventually("it is decided", || {
+            !matches!(reply.insert(fleet.n(node).write_keyed(&key, "", sql)).status, 500 | 503)
+        });
+        reply.unwrap().ok()["results"][0]["rows_affected"].as_u64().unwrap()
+    };
+    let mut kept = vec!["for ever".to_owned()];
+    decided(0, "INSERT INTO holds VALUES ('for ever', NULL)");
+    // Each row is due at once, and its renewal races the janitors.
+    for turn in 0..20 {
+        let name = format!("race {turn:02}");
+        decided(turn % 3, &format!("INSERT INTO holds VALUES ('{name}', '2020-01-01')"));
+        std::thread::sleep(std::time::Duration::from_millis(10 * turn as u64));
+        let renewal = format!("UPDATE holds SET until = '2999-01-01' WHERE name = '{name}'");
+        kept.extend((decided((turn + 1) % 3, &renewal) == 1).then_some(name));
+    }
+    fleet.kill("n0").unwrap();
+    decided(1, "INSERT INTO holds VALUES ('last', '2020-01-01')");
+    let kept = Vec::from_iter(kept.iter().map(String::as_str));
+    await_rows(&fleet.all()[1..], "SELECT name FROM holds ORDER BY 1", &kept);
+}

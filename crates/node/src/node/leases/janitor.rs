@@ -32,11 +32,11 @@ struct Rounds {
 }
 
 impl Node {
-    pub(super) async fn be_janitor(&self) {
+    pub(super) async fn be_janitor(&self, job: Job) {
         let mut rounds = Rounds::default();
         loop {
             let began = Instant::now();
-            let pause = self.end_round(Job::Janitor, self.janitors_round(&mut rounds).await);
+            let pause = self.end_round(job, self.janitors_round(job, &mut rounds).await);
             // A long sweep takes half of the time, here and so on each peer.
             let has_more = std::mem::take(&mut rounds.has_more);
             sleep(if has_more { began.elapsed().min(pause) } else { pause }).await;
@@ -45,7 +45,7 @@ impl Node {
 
     /// How long ago the earliest deadline of any row passed.
     pub(in crate::node) fn overdue_seconds(&self) -> u64 {
-        self.0.leases.overdue_seconds.load(Relaxed)
+        self.0.leases.overdue_seconds.iter().map(|it| it.load(Relaxed)).max().unwrap_or(0)
     }
 
     pub(super) fn overdue_warning(&self) -> Option<String> {
@@ -57,15 +57,19 @@ impl Node {
         ))
     }
 
-    async fn janitors_round(&self, rounds: &mut Rounds) -> Result<bool, ApiError> {
+    async fn janitors_round(&self, job: Job, rounds: &mut Rounds) -> Result<bool, ApiError> {
         let tables = self.swept_tables().await?;
-        if !tables.has_leases && tables.expiring.is_empty() {
-            self.0.leases.overdue_seconds.store(0, Relaxed);
+        let expiring =
+            tables.expiring.iter().filter(|it| it.is_linearizable == (job == Job::ByLeader));
+        let (expiring, has_leases) =
+            (Vec::from_iter(expiring), tables.has_leases && job == Job::Janitor);
+        if !has_leases && expiring.is_empty() {
+            self.0.leases.overdue_seconds[job as usize].store(0, Relaxed);
             return Ok(false);
         }
         // The rows are read first, so that the outlook is no older than they are.
         let (mut presences, mut holders) = (None, None);
-        if rounds.is_on_duty && tables.has_leases {
+        if rounds.is_on_duty && has_leases {
             let rows = self.look_up(tables::presences()).await?;
             let rows =
                 presences.insert(Vec::from_iter(rows.iter().filter_map(|it| presence_in(it))));
@@ -97,16 +101,16 @@ impl Node {
                 }
             }
         }
-        rounds.sweeps.retain(|id, _| tables.expiring.iter().any(|it| it.id == *id));
+        rounds.sweeps.retain(|id, _| expiring.iter().any(|it| it.id == *id));
         let (mut overdue, mut outcome) = (0, Ok(true));
-        for table in &tables.expiring {
+        for table in expiring {
             // One table's failure holds up no other.
             match self.sweep(rounds, (&tables, table), outlook.duty.as_ref()).await {
                 Ok(seconds) => overdue = overdue.max(seconds),
                 Err(error) => outcome = Err(error),
             }
         }
-        self.0.leases.overdue_seconds.store(overdue, Relaxed);
+        self.0.leases.overdue_seconds[job as usize].store(overdue, Relaxed);
         outcome
     }
 

@@ -34,15 +34,18 @@ pub(super) struct Leases {
     hurry: Notify,
     /// For the schema with this number.
     tables: Mutex<Option<(u64, Arc<Tables>)>>,
-    overdue_seconds: AtomicU64,
-    /// Why the holder's or the janitor's rounds fail, while they do.
-    troubles: Mutex<[Option<String>; 2]>,
+    /// By job.
+    overdue_seconds: [AtomicU64; 3],
+    /// Why each job's rounds fail, while they do.
+    troubles: Mutex<[Option<String>; 3]>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Job {
     Holder,
     Janitor,
+    /// Sweeps linearizable tables. It may wait for a leader, and must hold up nothing else.
+    ByLeader,
 }
 
 impl Node {
@@ -53,7 +56,8 @@ impl Node {
         tokio::select! {
             () = self.time_leases() => {}
             () = self.hold_leases() => {}
-            () = self.be_janitor() => {}
+            () = self.be_janitor(Job::Janitor) => {}
+            () = self.be_janitor(Job::ByLeader) => {}
             () = self.stopping() => {}
         }
     }
@@ -75,11 +79,13 @@ impl Node {
         if let Err(error) = &outcome {
             // The schema may have changed.
             *self.0.leases.tables.lock() = None;
-            let is_passing = matches!(error.code, Code::Conflict | Code::Overloaded)
-                || self.admit(Gate::admits_writes).is_err();
+            let is_passing = matches!(
+                error.code,
+                Code::Conflict | Code::Overloaded | Code::NoMajority | Code::UnknownOutcome
+            ) || self.admit(Gate::admits_writes).is_err();
             let what = match job {
                 Job::Holder => "keep its leases",
-                Job::Janitor => "delete the rows that have ended",
+                Job::Janitor | Job::ByLeader => "delete the rows that have ended",
             };
             trouble = (!is_passing).then(|| format!("this node cannot {what}: {error}"));
         }

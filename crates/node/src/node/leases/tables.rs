@@ -27,6 +27,7 @@ pub(super) struct Tables {
 pub(super) struct Swept {
     pub id: u32,
     pub name: String,
+    pub is_linearizable: bool,
     /// These three are SQL.
     table: String,
     column: String,
@@ -78,6 +79,7 @@ impl Tables {
         let leases = Swept {
             id: 0,
             name: LEASES.into(),
+            is_linearizable: false,
             table: LEASES.into(),
             column: "id".into(),
             key: "id".into(),
@@ -94,8 +96,15 @@ impl Tables {
 impl Swept {
     fn of(table: &Table, column: &Column) -> Self {
         let key = Vec::from_iter(table.key_columns().map(|it| quote(&it.name))).join(", ");
-        let name = table.name.clone();
-        Self { id: table.id, table: quote(&name), name, column: quote(&column.name), key }
+        let (name, is_linearizable) = (table.name.clone(), table.is_linearizable());
+        Self {
+            id: table.id,
+            table: quote(&name),
+            name,
+            is_linearizable,
+            column: quote(&column.name),
+            key,
+        }
     }
 
     fn delete(&self, condition: &str, params: impl IntoIterator<Item = Value>) -> Statement {

@@ -29,7 +29,7 @@ These lost on paper, or in a model of 3,000 random histories. None was built.
 - **All voters hide a dead member at once.** Turns would save six tiny transactions, and cost up to 3 s.
 - **Sweeps do take turns,** half a second apart, and a later janitor steps in only while the oldest row stays the same. With turns by time alone, all seven would delete the same million rows.
 - **A clock is taken at the least that it can be:** its reading, as if the answer took no time. The midpoint, which corrects a node's time, could be early by half a round trip.
-- **A renewal in the first half second after a pause proves nothing.** It may have waited in the socket since before its agent died. The model had no sockets, and so missed this.
+- **A renewal in the first 2 s after a pause proves nothing.** It may have waited in the socket since before its agent died. The model had no sockets, and so missed this.
 - **A clone's timers stand still,** or it would end its original's leases. The model had no clones.
 - **A node that is short of memory or connections still answers renewals,** since its timers run.
 - **Each of the node's own transactions is tied to one version of the schema.** A table's name may have passed to one whose rows do not end.

@@ -14,7 +14,7 @@ pub const MAX_STEP: Micros = 250 * MILLI;
 /// No janitor can prove a shorter silence.
 const ABSENCE: Micros = 2 * SECOND;
 /// For this long after an absence, a renewal may be an old one, from an agent that has since died.
-const BACKLOG: Micros = 500 * MILLI;
+const BACKLOG: Micros = 2 * SECOND;
 
 /// A run's leases. Each start makes a new one, so timers are then full.
 #[derive(Debug)]

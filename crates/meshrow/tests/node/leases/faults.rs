@@ -24,6 +24,8 @@ fn a_dead_machine_is_hidden_and_returns_without_the_agent_that_died_meanwhile() 
         if is_paused { fleet.pause("n2") } else { fleet.kill("n2") }.unwrap();
         await_rows(&others, HEALTHY, &[]);
         dying.die();
+        // Its last renewal waits for a paused node, and must not reach a new process.
+        let _dying = is_paused.then_some(dying);
         assert_eq!(others[0].rows(STORED), names(&["dying", "live"]));
         assert_eq!(in_the_file(&others[0]), [""; 0]);
         if is_paused { fleet.resume("n2") } else { fleet.start("n2") }.unwrap();

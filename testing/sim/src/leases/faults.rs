@@ -134,10 +134,11 @@ impl Fleet {
         let rows = self.tables[host].presences().filter(|it| it.member == holder);
         let process = self.processes[host].as_mut().expect("it runs");
         process.asked.deletes.extend(rows.map(Key::Presence));
+        self.last_fault = self.world.now();
     }
 
     pub fn heal(&mut self) {
-        self.world.heal();
+        self.world.network.heal_all();
         self.sides.fill(0);
         self.last_fault = self.world.now();
     }

@@ -77,7 +77,9 @@ fn a_member_that_is_hidden_without_noticing_shows_itself_again() {
     let mut fleet = Fleet::new(meshrow_seeds::seed(0), 1).unwrap();
     let agent = fleet.spawn(2);
     fleet.run(3 * SECOND).unwrap();
+    assert!(fleet.serves(0, agent));
     fleet.hide_wrongly(0, agent);
+    assert!((0..30).any(|_| fleet.run(100 * MILLI).is_ok() && !fleet.serves(1, agent)));
     fleet.run(3 * SECOND).unwrap();
     assert!(fleet.serves(0, agent));
 }
@@ -93,6 +95,8 @@ fn a_row_that_comes_after_its_members_death_is_hidden_too() {
     fleet.heal();
     let has_come = |_| fleet.run(100 * MILLI).is_ok() && fleet.serves(0, agent);
     assert!((0..200).any(has_come));
+    // It had the row before the death, and so would need to ask only once.
+    fleet.world.kill(4);
     fleet.run(10 * SECOND).unwrap();
     assert!(!fleet.serves(0, agent));
 }

@@ -48,6 +48,12 @@ By itself, the first version of Room left the link of 1.3 copies 20 s behind: ev
 
 The hand-over took 60 nodes in 60 regions from 429 to 141 ms. Weights also help good links: a load of 10 MB reached ten regions in 4.0 s with 1.1 copies, where it took 4.8 s and 2.0.
 
+The largest run of this design had 180 nodes in 60 regions, six of them with room for 1.3 copies. From 6 s after the narrowing, the p99 over those links was 137 ms. **No run of 900 or 3,000 nodes has ended yet.** One of 900 needs over nine minutes of CPU and 3 GB:
+
+```sh
+cargo run --release -p meshrow-traffic -- run --scenario thin --settle 5 --seconds 11
+```
+
 ## Fewer copies on good links
 
 The target was 1.7 copies at today's lag, with a relay's death and 1% loss. We built parity, with the library `reed-solomon-erasure`: each plane carries one of three shards, and the first two entries each join any two. These are simulated, with 120 nodes in 20 regions, one run of 10 s each. [The patch](../experiments/broadcast/parity.patch) has them all.

@@ -43,21 +43,34 @@ The price is memory: a change takes a little over twice as much in a lot. So a l
 
 **Our own pool.** Rayon's scopes wait for every thread that was asked. Here a round ends when its tasks do.
 
-**Lots are sized by rows.** The schedule allowed 48 KB at a time, which is 1,200 narrow rows but only 70 wide ones. It now weighs a long row as 64 bytes and a sixteenth of its own, and multiplies by half the number of lanes. A measured rate would be wrong by forty times when deletes follow wide inserts.
+**Lots are sized by rows.** The schedule allowed 48 KB at a time, which is 1,200 narrow rows but only 70 wide ones. It now weighs a long row as 64 bytes and a sixteenth of its own. A measured rate would be wrong by forty times when deletes follow wide inserts.
 
 ## Figures
 
 These are of `meshrow-disk`'s example `drive`: a whole data directory on a disk, with no engine or network, fed faster than it can go for 4 to 14 s. So they are ceilings, and say nothing of lag. It had 4M of Larkspan's rows or 400,000 of `wide:3`. The variants ran alternately on an idle machine of 32 AMD EPYC cores, built without LTO.
 
-| Thousands of rows a second | No lanes | Lanes that slept between rounds |
-|---|---|---|
-| Narrow, 2 cores | 221, 247, 154 | None wake: 234, 220, 194 |
-| Narrow, 4 cores | 186, 207, 214 | 262, 276, 215 |
-| Narrow, 8 cores | 211, 217, 225 | 220, 239, 200 |
-| Wide, 4 cores | 40, 40, 41 | 52, 57, 41 |
-| Wide, 8 cores | 41, 42, 39 | 50, 58, 48 |
+| Thousands of rows a second | No lanes | Lanes that slept between rounds | Lanes now | Target, for a whole node |
+|---|---|---|---|---|
+| Narrow, 2 cores | 221, 247, 154 | None wake: 234, 220, 194 | | 180 |
+| Narrow, 4 cores | 186, 207, 214 | 262, 276, 215 | 226, 275, 244 | 300 |
+| Narrow, 8 cores | 211, 217, 225 | 220, 239, 200 | 279, 281, 256 | 450 |
+| Wide, 4 cores | 40, 40, 41 | 52, 57, 41 | 54, 52, 43 | 50 |
+| Wide, 8 cores | 41, 42, 39 | 50, 58, 48 | 57, 59, 51 | 70 |
 
-**Seven lanes were no faster than three,** and took 1.6 times the CPU of none. Decoding a lot took as long as on one thread. The pool spun for 60 µs and then slept on a condition variable, which wakes its waiters one after another. Lanes now stay awake from a lot's first round to its last, and are each woken directly.
+The first two columns took turns. The third is of a later commit, on another such machine and in shorter runs. There, four cores without lanes made 210, 179 and 222. No run had real nodes, and none was beside 2011e94c.
+
+| On 8 cores, in turn | No lanes | Lanes |
+|---|---|---|
+| Inserts in key order, with one index | 202, 195, 176 | 259, 239, 210 |
+| One hot row, offered 1.5M changes a second | All, at 0.6 to 0.8 µs of CPU each | All, at 2.1 to 2.3 |
+
+**Lanes gain only 1.2 to 1.4 times, and cost CPU.** A narrow row takes 7 to 9 µs in all without them, 9 to 11 with three and 12 to 14 with seven. A wide one takes 38, 52 to 65, and 76 to 89. Much of that is lanes that wait awake.
+
+**At first seven lanes were no faster than three.** The pool spun for 60 µs and then slept on a condition variable, which wakes its waiters one after another. Lanes now stay awake from a lot's first round to its last, and are each woken directly.
+
+**A wrong guess:** that the scheduler stacks lanes on one core. With seven it does so about once a lot. But lanes that [move to a free core](../experiments/lanes/timers.patch) made 299, 290 and 249, which is within the noise.
+
+**A mistake.** Lots were meant to grow with the lanes. But the writer told the schedule before `Queue::close` replaced it, so that never took effect, and all the figures above are of lots of about 970 narrow rows or 140 wide ones. We found that too late to measure it, and took the code out. With lots of 3,000 narrow rows, in memory and at real-time priority, four lanes did the round of rows 3.3 times as fast as one, and the whole batch 2.3 times (one run on a busy machine).
 
 **Wide rows.** A real node's wide row had cost twice the store's. Flat out, the data directory's writer took 24 µs, and the store alone took 23 to 39, by the load on its machine. Batches of 26 rows in place of 390 added 4 to 7% of CPU, and waiting for each to be due added 15% more. So we found no cost in the node itself. That profile was of a node at half its capacity, on a machine whose speed drifted. Index expressions are about 15% of a wide row. The rest is flat, and mostly checks, copies and frames of pages.
 
@@ -65,12 +78,16 @@ These are of `meshrow-disk`'s example `drive`: a whole data directory on a disk,
 
 `crates/store/tests/lanes` merges random histories with 0, 1 and 7 lanes, and compares rows and versions with each other, and rows with plain SQLite. It catches the eleven bugs that `testing/mutants/bugs/lanes.toml` gives it, each within four seeds. The twelfth is for `subtrees.rs` in `pages`, which cuts trees of 512-byte pages.
 
-It has run 6,700 new seeds, from 1,000 on.
+It has run 6,750 of the 10,000 new seeds that we meant to. These are left: 2468..3000, 4439..5000, 6132..7000, 8254..9000 and 10455..11000. The first 4,450 ran with the earlier pool. A seed takes about a second.
 
 One of them failed, through a fault of the test. Each store ran its own delete, and one had a later prune point than the others, so they merged different transactions. Own writes are now made only at equal prune points, and their effects must be the same bytes.
 
 ## Next
 
-- The writer alone still takes about 1.9 µs of a narrow row: 0.6 to log and record its transaction, 0.4 for the queue of versions and its runs, 0.15 for frames' headers, and the rest waiting for the publisher and checkpoints. That bounds a node near 520,000 rows a second.
+- Run the remaining seeds, and then the rate targets on real nodes.
+- Size lots by the number of lanes. Commit 4b77ea10 has `Schedule::set_lanes`, which must be called after `Queue::close`. Check small writes' acknowledgements beside a mass delete of wide rows.
+- With seven lanes, 1.8 of a narrow row's 3.6 µs are the writer's alone: 0.55 to log and record its transaction, 0.25 for the queue of versions and its runs, 0.12 for frames' headers, and 0.85 between batches, for the publisher and checkpoints. That bounds a node near 550,000 rows a second. The lanes' part would take 0.6 if it scaled, and takes 1.7.
+- The disk takes 1.2 KB for a narrow row and 7 to 10 KB for a wide one. That is 340 and 570 MB a second at these rates, so it may be the next bound.
+- Lanes should sleep sooner when one task has all the work, as with one hot row.
 - Inserts in key order all reach one subtree. Their records and index entries could be made in any lane.
 - Large transactions and forks have no lanes. While one is being prepared, the schedule merges small transactions singly.

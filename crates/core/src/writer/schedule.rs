@@ -27,8 +27,6 @@ const LONG_ROW: (usize, usize) = (64, 16);
 const SAMPLED_ROWS: usize = 4;
 /// A write that comes while gathered transactions are applied has to wait for all of them.
 const LONGEST_TOGETHER: Duration = Duration::from_millis(25);
-/// Lanes lose much of a shorter time to waking, so they get this much even at the end of a batch.
-const LEAST_IN_LANES: Duration = Duration::from_millis(6);
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
 /// A batch stops taking jobs after this many times as long as the last sync took, within the bounds
 /// below. A longer one spares syncs, but its pages outgrow the processor's cache.
@@ -69,8 +67,6 @@ pub struct Schedule<W> {
     /// How long the last batch's sync held the writer up, and how long they usually take.
     sync_time: Duration,
     usual_sync_time: Duration,
-    /// How many times as fast as one thread the writer applies many rows.
-    speed: u32,
 }
 
 impl<W> Default for Schedule<W> {
@@ -93,17 +89,11 @@ impl<W> Default for Schedule<W> {
             behind_since: None,
             sync_time: Duration::ZERO,
             usual_sync_time: Duration::ZERO,
-            speed: 1,
         }
     }
 }
 
 impl<W: Write> Schedule<W> {
-    /// Says how many threads apply peers' rows, so that each gets enough of them at a time.
-    pub fn set_lanes(&mut self, lanes: usize) {
-        self.speed = lanes.div_ceil(2).max(1) as u32;
-    }
-
     pub fn jobs(&self) -> usize {
         self.writes() + self.replication.len() + self.large.jobs()
     }
@@ -327,9 +317,8 @@ impl<W: Write> Schedule<W> {
             job => return job,
         };
         let patience = if self.clients.len() > 0 { self.patience() } else { LONGEST_TOGETHER };
-        let least = if self.speed > 1 { LEAST_IN_LANES } else { Duration::ZERO };
-        let time = deadline.saturating_sub(now).max(least).min(patience).min(LONGEST_TOGETHER);
-        let most = (time * BYTES_PER_MILLI * self.speed).as_millis() as usize;
+        let time = deadline.saturating_sub(now).min(patience).min(LONGEST_TOGETHER);
+        let most = (time * BYTES_PER_MILLI).as_millis() as usize;
         let mut room = most;
         let mut fits = |job: &Replication| match job {
             Replication::Apply(txn) if txn.control().is_none() => {

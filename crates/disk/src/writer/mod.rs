@@ -104,7 +104,6 @@ impl<'a> Writer<'a> {
         shared.stats.lock().stuck = None;
         shared.wants_evaluations.store(false, Relaxed);
         replica.db.lend_to(shared.evaluators.clone());
-        shared.queue.lock().schedule.set_lanes(meshrow_store::usual_lanes());
         let author = Author::new(origin).after(assurance.whole_run(&replica.fleet_state));
         let author = author.following(run.terms.has_claimed.clone());
         let is_latest =

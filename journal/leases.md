@@ -40,6 +40,7 @@ These lost on paper, or in a model of 3,000 random histories. None was built.
 
 - **The first sweep was quadratic.** SQLite scans the whole table for `(a, b) IN (SELECT … LIMIT 1000)`, and seeks only if that query is wrapped in another. A million rows went at 2,400 a second on one node. The wrapper alone made that 28,000 to 42,000 on three. A test now reads the plan of each statement.
 - **Undo went round the rule that only the holder inserts,** since it brings effects and not statements. Replays do too. Each has its own check now.
+- **The simulator's heal also started every stopped host,** so none stayed down through a new cut. Two planted bugs that went uncaught showed it. All 15 are now caught.
 - **The first benchmark let its own leases end,** because it renewed none until all were granted.
 
 ## Measurements
@@ -54,7 +55,7 @@ These lost on paper, or in a model of 3,000 random histories. None was built.
 | A million rows expire in three regions: p99 until the next region shows a small write | 250 ms | 166 ms on a disk, against 151 before. In memory, with a simpler driver, 155 against 124 |
 | They are gone, and the deletes that this took | | 35 s and 24 s. Exactly 1,000,000 |
 
-`faults` runs 72 agents, bans and small writes on nine nodes, with one clock up to two hours wrong. It checks what every node showed ten times a second. Seeds 1 and 2 had 19 faults and 684 agents, and broke no promise.
+`faults` runs 72 agents, bans and small writes on nine nodes, with one clock up to two hours wrong. It checks what every node showed ten times a second. Seeds 1 and 2 had 19 faults and 684 agents, and broke no promise. Neither drew a long two-way cut, and both ran before the wait after a pause rose from 0.5 to 2 s.
 
 | Longest time until | Target | Result |
 |---|---|---|
@@ -71,6 +72,7 @@ In a large fleet a node pings only a few peers, and pinging all 900 would open 9
 
 ## What is left
 
+- **Run `faults` on more seeds, and the simulator on thousands.** It has run 24 in its present form. Nobody but the author has checked the manual's promises.
 - **Large fleets are not measured.** When half of 900 members are cut off, rumours name them one ring neighbour at a time, so hiding all will take over 10 s.
 - **`rtt_ms` cannot be used in a view,** and so not in `dns_records`, because `meshrow_members` is not in the file.
 - **A leader's transaction cannot insert leased rows,** unless the leader is their holder.

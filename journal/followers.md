@@ -57,6 +57,10 @@ On real processes, a test that flips a byte of a running follower's file failed 
 
 `meshrow-check run --nodes 5 --followers 7` passed, with 14,458 answers of followers through 28 faults of theirs. [Planted bugs](../testing/mutants/checker-bugs/followers.toml) show that its checks can fail. At first it missed a follower that trusts an old disk, since that one caught up before any client asked. So such a disk now also starts while it is cut off.
 
+That new case then failed in CI, and the check was wrong. A follower that had been cut off since before its image was taken got the same disk back, and rightly answered as after a restart. The check now demands a catch-up if the follower was seen to gain something after the image, and otherwise all that it had shown.
+
+Working that out exposed a real fault. The mark counted batches, and a follower that caught up from an old image counted on from there. A second, later image could then have the higher count and the older rows, and answered at once. Now a copy takes a new random id whenever it has had to catch up.
+
 ## What is left
 
 - **A comparison reads every table on both sides,** even after a schema change that touches none of them. Trees that streams keep current would remove that, and let a follower restart in no time. A cheaper step is to save its place in the stream.

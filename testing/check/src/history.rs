@@ -448,6 +448,8 @@ pub enum FaultKind {
     Boot,
     /// A follower was told to pause.
     Hold,
+    /// The image for a follower's next rollback had been taken by this time.
+    Imaged,
     // These only name what the faults around them add up to.
     OverlappingCuts,
     DestroyAfterStrict,

@@ -346,7 +346,9 @@ impl<'a> Writer<'a> {
         let (may_answer, fresh_at) = (follower.may_answer(), follower.fresh_at());
         drop(follower);
         *self.inner.hub.fresh_at.lock() = fresh_at;
-        if may_answer && !std::mem::replace(&mut self.may_answer, true) {
+        if may_answer && !self.may_answer {
+            replica.begin_life()?;
+            self.may_answer = true;
             self.mark.set(replica.count());
             replica.db.set_hidden(false)?;
             self.inner.condition.send_modify(|it| it.may_answer = true);

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Directory;
 use crate::client::shown::mark::{BOOT_ID, mark_path, open, remove_unused};
 
-/// A copy's random id, and how many batches and comparisons it has synced.
+/// The random id of a copy's life, and how many batches and comparisons it has synced.
 pub(super) type Count = (u64, u64);
 
 pub(super) struct Mark {

@@ -22,6 +22,7 @@ const SAVE_AFTER: (u64, Duration) = (8 << 20, Duration::from_secs(10));
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
+    log: u64,
     count: Count,
     position: Position,
     /// From an empty one.
@@ -33,6 +34,8 @@ struct Saved {
 pub(super) struct Replica {
     pub db: Database,
     log: Log,
+    /// Within one life, a copy with a higher count has all that one with a lower count has.
+    life: u64,
     pub outline: FleetState,
     pub scope: Scope,
     /// How often it has gone back to rows that lack a write which it had shown.
@@ -60,9 +63,20 @@ impl Replica {
             let log = Log::create(&dir.log_path(), random_id()?, options.clone())?;
             let (outline, scope) = Default::default();
             let saved = (log.end(), Instant::now());
-            return Ok(Self { db, log, outline, scope, setbacks: 0, changes: 0, synced: 0, saved });
+            let (life, setbacks) = (random_id()?, 0);
+            return Ok(Self {
+                db,
+                log,
+                life,
+                outline,
+                scope,
+                setbacks,
+                changes: 0,
+                synced: 0,
+                saved,
+            });
         };
-        let Saved { count: (id, mut changes), position, outline, scope, setbacks } =
+        let Saved { log: id, count: (life, mut changes), position, outline, scope, setbacks } =
             follow::decode(&saved).map_err(damaged)?;
         let log = Log::open(&dir.log_path(), options.clone())?.filter(|it| it.0.id() == id);
         let (log, _) = log.ok_or_else(|| damaged("it is missing"))?;
@@ -76,11 +90,17 @@ impl Replica {
         }
         db.commit()?;
         let saved = (position, Instant::now());
-        Ok(Self { db, log, outline, scope, setbacks, changes, synced: changes, saved })
+        Ok(Self { db, log, life, outline, scope, setbacks, changes, synced: changes, saved })
     }
 
     pub fn count(&self) -> Count {
-        (self.log.id(), self.synced)
+        (self.life, self.synced)
+    }
+
+    /// For a copy that may have been an old image. Another image may have counted further, with older rows.
+    pub fn begin_life(&mut self) -> Result<(), Error> {
+        self.life = random_id()?;
+        self.save()
     }
 
     pub fn log_bytes(&self) -> u64 {
@@ -152,7 +172,8 @@ impl Replica {
 
     fn to_save(&self) -> Saved {
         Saved {
-            count: (self.log.id(), self.changes),
+            log: self.log.id(),
+            count: (self.life, self.changes),
             position: self.log.end(),
             outline: self.outline.advance_since(&FleetState::default()),
             scope: self.scope.clone(),

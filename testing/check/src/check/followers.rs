@@ -5,10 +5,12 @@
 //!
 //! *No stale answers.* A follower's first answer from an empty or old disk, or after a boot, must hold all that
 //! every member had shown when it started. Its next answer after a figure of staleness is held to the same bar.
+//! A disk is old only if the follower has gained something since its image was taken. Otherwise the rollback
+//! changed nothing, and the follower must have all that it had shown, as after any restart.
 
 use super::{Finding, Promise};
 use crate::{
-    history::{FaultKind, NodeId, SECOND, Staleness, Time},
+    history::{Fault, FaultKind, NodeId, SECOND, Staleness, Time},
     model::{Holder, Model, Txn, View, seconds},
 };
 
@@ -88,6 +90,15 @@ fn is_kept(model: &Model, txn: &Txn) -> bool {
     model.endings.iter().all(|ending| ending.holds(txn))
 }
 
+/// Whether `last` holds something that the follower still lacked after the image was taken.
+fn has_outgrown_image(model: &Model, rollback: &Fault, last: &View) -> bool {
+    let images = model.timeline.faults_of(last.node).filter(|it| it.kind == FaultKind::Imaged);
+    let taken = images.map(|it| it.done).filter(|at| *at <= rollback.began).max();
+    let next = taken.and_then(|at| model.views[last.node].iter().find(|it| it.sent > at));
+    next.filter(|it| it.done < rollback.began)
+        .is_some_and(|it| model.lacking(it).any(|txn| last.holds(txn)))
+}
+
 fn check_freshness(model: &Model, first: NodeId, finding: &mut Finding) {
     let mut judge = |view: &View, moment: Time, when: &str| {
         let shown =
@@ -107,12 +118,27 @@ fn check_freshness(model: &Model, first: NodeId, finding: &mut Finding) {
             ));
         }
     };
-    let (mut arrivals, mut claims) = (0, 0);
+    let (mut arrivals, mut claims, mut restarts) = (0, 0, Vec::new());
     for node in first..model.names.len() {
         let is_doubtful =
             |kind| matches!(kind, FaultKind::Wipe | FaultKind::RolledBackDisk | FaultKind::Boot);
         for fault in model.timeline.faults_of(node).filter(|it| is_doubtful(it.kind)) {
-            if let Some(view) = model.views[node].iter().find(|it| it.sent > fault.done) {
+            let Some(view) = model.views[node].iter().find(|it| it.sent > fault.done) else {
+                continue;
+            };
+            // That one is judged. It may have put back the disk that this one took.
+            let rolls_back = |it: &Fault| {
+                it.kind == FaultKind::RolledBackDisk && (fault.done..view.sent).contains(&it.began)
+            };
+            if fault.kind != FaultKind::Boot && model.timeline.faults_of(node).any(rolls_back) {
+                continue;
+            }
+            if fault.kind == FaultKind::RolledBackDisk
+                && let Some(last) = model.view_before(node, fault.began)
+                && !has_outgrown_image(model, fault, last)
+            {
+                restarts.push((last, view));
+            } else {
                 judge(view, fault.began, "when it lost its disk or booted");
                 arrivals += 1;
             }
@@ -128,6 +154,13 @@ fn check_freshness(model: &Model, first: NodeId, finding: &mut Finding) {
                 "as of which it called itself fresh",
             );
             claims += 1;
+        }
+    }
+    for (last, view) in restarts {
+        if let Some(txn) = model.lacking(view).find(|it| last.holds(it) && is_kept(model, it)) {
+            let (view, txn) = (view.describe(model), model.describe(txn.id));
+            finding
+                .violation(format_args!("{view} lacks {txn}, which it showed before a rollback"));
         }
     }
     finding.note(arrivals, "first answers from an old or empty disk, or after a boot");

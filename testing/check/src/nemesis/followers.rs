@@ -94,14 +94,25 @@ impl Nemesis<'_> {
             OfFollowers::RollBack => {
                 let image = match self.followers.images.remove(&node) {
                     Some(image) => image,
-                    None => self.image(node).inspect(|_| sleep(Duration::from_secs(1)))?,
+                    None => {
+                        let image = self.image(node)?;
+                        self.note(
+                            FaultKind::Imaged,
+                            &[node],
+                            self.recorder.log.now(),
+                            String::new(),
+                        );
+                        sleep(Duration::from_secs(1));
+                        image
+                    }
                 };
                 kill(self)?;
                 let (dir, _closed) = (self.fleet.node(&name)?.dir, target.files.lock().unwrap());
                 self.followers.images.insert(node, Image::take(&dir)?);
                 let age = format!("from {:.0?} ago", image.age());
-                self.record(FaultKind::RolledBackDisk, &[node], age, || image.roll_back(&dir))
-                    .map(|()| Remedy::Start)
+                self.record(FaultKind::RolledBackDisk, &[node], age, || image.roll_back(&dir))?;
+                self.note(FaultKind::Imaged, &[node], self.recorder.log.now(), String::new());
+                Ok(Remedy::Start)
             }
             OfFollowers::Hold => {
                 self.note(FaultKind::Hold, &[node], self.recorder.log.now(), String::new());

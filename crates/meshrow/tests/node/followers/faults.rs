@@ -153,6 +153,30 @@ fn an_old_image_waits_until_it_has_caught_up_even_with_a_trusted_disk() {
     assert_eq!(follower.count(), 0);
 }
 
+#[test]
+fn a_second_image_waits_too_though_it_has_had_more_batches() {
+    let site = Site::up(1, 1);
+    let (member, dir) = (site.at("n0"), site.node("f0").unwrap().dir);
+    let images = [(1, "early"), (40, "late")].map(|(writes, name)| {
+        for _ in 0..writes {
+            site.await_followers(&member.write("REPLACE INTO items VALUES (1, random())").token());
+        }
+        site.kill("f0").unwrap();
+        copy(&dir, &site.dir.path().join(name));
+        site.start("f0").unwrap();
+        site.dir.path().join(name)
+    });
+    site.kill("f0").unwrap();
+    copy(&images[0], &dir);
+    site.start("f0").unwrap();
+    site.await_followers(&member.write("DELETE FROM items").token());
+    site.kill("f0").and_then(|_| site.kill("n0")).unwrap();
+    copy(&images[1], &dir);
+    let follower = site.launch("f0");
+    warns(&follower, "cannot follow");
+    follower.query("", "SELECT * FROM items").refused(503, "not_ready", "catch up");
+}
+
 /// A power cut may take every commit that the file has not synced.
 #[test]
 fn its_log_brings_back_all_that_it_has_shown() {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
+use crate::grants::{As, node_with_tokens};
 use crate::harness::{BINARY, Http, Reply, TestFleet, eventually};
 
 const HOSTS: &str = "CREATE TABLE hosts (name TEXT PRIMARY KEY, app TEXT NOT NULL, ip TEXT UNIQUE, \
@@ -280,4 +281,38 @@ fn a_dump_or_a_backup_brings_its_unique_values_to_another_fleet() {
         let second = "INSERT INTO hosts (name, app, ip) VALUES ('b', '', 'x')";
         decided(&target.n(0), "1", second).refused(409, "constraint", "hosts.ip");
     }
+}
+
+#[test]
+fn the_leader_keeps_to_the_senders_grants_and_inserts_no_row_of_a_lease() {
+    let (node, _dir) = node_with_tokens();
+    let (ops, agent) = (As(&node.http, "ops"), As(&node.http, "agent"));
+    let health =
+        "CREATE TABLE health (id INT PRIMARY KEY, state) WITH (consistency = 'linearizable')";
+    let leased =
+        "CREATE TABLE up (lease TEXT PRIMARY KEY REFERENCES meshrow_leases ON DELETE CASCADE)";
+    ops.post(
+        "/v1/migrations?timeout=60",
+        json!(["DROP VIEW hosts", "DROP TABLE health", health, HOSTS, leased]),
+    )
+    .ok();
+    eventually("there is a leader", || {
+        agent.write("REPLACE INTO health VALUES (1, 'up')").status == 200
+    });
+    agent.write(BUMP).refused(403, "forbidden", "hosts");
+    agent.write("UPDATE health SET state = (SELECT key FROM certs)").refused(
+        403,
+        "forbidden",
+        "certs",
+    );
+    let four = "INSERT INTO health (id) VALUES (2), (3), (4), (5)";
+    assert_ne!(agent.write(four).status, 200);
+    agent.query("SELECT * FROM meshrow_outcomes").refused(403, "forbidden", "");
+
+    let lease = ops.post("/v1/leases", json!({"ttl": 60})).ok()["id"].clone();
+    let both = json!([["INSERT INTO up VALUES (?)", [lease]], BUMP]);
+    ops.post("/v1/transactions", both).refused(400, "forbidden", "a lease's rows");
+    let counts =
+        "SELECT (SELECT count(*) FROM up), (SELECT count(*) FROM hosts), count(*) FROM health";
+    assert_eq!(ops.query(counts).rows(), json!([[0, 0, 1]]));
 }

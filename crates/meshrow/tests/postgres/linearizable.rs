@@ -60,3 +60,15 @@ async fn a_schema_change_cannot_write_such_a_table() {
     let error = a.batch_execute(both).await.unwrap_err();
     assert!(error.as_db_error().unwrap().message().contains("is linearizable"), "{error:?}");
 }
+
+#[tokio::test]
+async fn without_a_majority_only_reads_that_need_no_leader_go_on() {
+    let (cluster, _a, b) = start().await;
+    cluster.fleet.kill("n0,n2").unwrap();
+    let count = "SELECT count(*) FROM users";
+    assert_eq!(
+        text(&b, &format!("{count}; {count}; BEGIN READ ONLY; {count}; COMMIT")).await,
+        "1,1,1"
+    );
+    assert_eq!(state(b.batch_execute(&format!("BEGIN; {count}")).await), "57000");
+}

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::lease::Lease;
 use super::locks::Check;
+use super::transaction::Transaction;
 use super::{Outcome, Session, Tag, doom};
 use crate::error::Result;
 use crate::prepared::Prepared;
@@ -52,9 +53,9 @@ impl Session {
         values: Vec<Value>,
         layout: Layout,
     ) -> Result<Outcome> {
+        let may_write = self.transaction.as_deref().is_some_and(Transaction::may_act_on_reads);
         if self.settings.level == Level::Linearizable
-            || self.transaction.is_some()
-            || prepared.locking
+            || (may_write || prepared.locking) && !self.server.node.is_follower()
         {
             self.await_claims(prepared).await?;
         }

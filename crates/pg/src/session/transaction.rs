@@ -226,11 +226,16 @@ impl Transaction {
             || self.has_writes() && (serializable || read.reads.iter().any(wrote))
     }
 
+    /// Whether a write that it commits may depend on what its client reads now.
+    pub fn may_act_on_reads(&self) -> bool {
+        self.explicit && !self.read_only || self.has_writes()
+    }
+
     /// When a read's result must still hold at the commit. In PostgreSQL an updated row stays
     /// locked, so clients rely on what they read back from it.
     pub fn check_for(&self, read: &Prepared) -> Option<Check> {
         let always = self.isolation.is_serializable()
-            || read.uses_linearizable()
+            || self.may_act_on_reads() && read.uses_linearizable()
             || read.reads.iter().any(|table| self.traces.computed.contains(table));
         if always { Some(Check::Always) } else { self.locks.held.check() }
     }

@@ -241,6 +241,7 @@ impl Sequencer {
         let results = runner.and_then(|mut runner| runner.request(request));
         let captured = it.capture.finish();
         let local = results.and_then(|results| Ok(Local { results, ..captured? }));
+        let local = local.and_then(|local| refuse_leased_rows(it, &local).map(|()| local));
         if it.conn.is_autocommit() {
             // An interrupt or `OR ROLLBACK` has taken the whole bundle with it.
             assert!(local.is_err(), "a client cannot end the transaction");
@@ -317,6 +318,19 @@ impl Sequencer {
     fn seen(&self) -> &Arc<FleetState> {
         self.workspace().seen.as_ref().expect("it has been shown a commit")
     }
+}
+
+/// A lease's holder must have all its rows when it deletes them, and would lack those of a pending bundle.
+fn refuse_leased_rows(workspace: &Workspace, local: &Local) -> Result<()> {
+    let is_leased = |it: &Effect| {
+        it.op == rows::Op::Insert
+            && workspace.layout(it.table).is_some_and(|it| it.leasing.is_some())
+    };
+    if workspace.tables.catalog().has_leases() && rows::decode(&local.rows)?.iter().any(is_leased) {
+        let error = "a transaction that writes a linearizable table cannot insert a lease's rows";
+        return Err(Error::client(Code::Forbidden, error));
+    }
+    Ok(())
 }
 
 fn encoded(value: &impl serde::Serialize) -> Result<Vec<u8>> {

@@ -65,6 +65,22 @@ These are the ranges of three runs, in the thread's time on a core. They come fr
 
 So one thread has room for both aims, even with keys. But 10,000 keyed claims a second would take 21 to 30% of **every** node's writer, and 1.2 to 1.3 MB/s of effects to each. At 1,000 a second that is 2 to 3%. Most of it is the claim's two scattered inserts, and not its key, so a cheaper store for keys would gain about a third. A million saved keys will cost more than these 100,000.
 
+## Beside etcd
+
+[`benches/claims.rs`](../crates/meshrow/benches/claims.rs) gives three nodes of each the same clients, over HTTP/2 and gRPC, without idempotency keys. **These figures are rough.** They are one run of 3 s each, with all nodes and clients on four cores of a machine with a load of about 90. Meshrow had the dev profile, and etcd was 3.4.16. Both synced to ext4.
+
+| | Meshrow | etcd | Aim |
+|---|---|---|---|
+| Median claim, 1 client | 3.5 ms | 1.8 ms | No worse. **Missed** |
+| Median claim, 48 clients | 11.6 ms | 12.1 ms | |
+| Claims a second, 600 clients | 14,800 | 4,500 | 10,000 |
+| Compare-and-sets a second, 600 clients | 15,100 | 3,800 | Twice etcd's |
+| Increments of one row a second, 48 clients | 4,000 | 87 | 1,000 |
+| Pause after a leader's crash | 2.05 to 2.13 s | | Under 3 s |
+| Plain lag at p99, alone and beside 1,000 claims a second | 12.3 and 15.6 ms | | Under 10% more. **Missed** |
+
+A lone claim waits for two syncs in turn: the acceptors' and then its own node's log. That is the likely cause of the first miss, but no profile has been taken.
+
 ## The simulation
 
 [`testing/sim/src/terms`](../testing/sim/src/terms/mod.rs) drives the real state machine, on two to seven voters and two other members. It began as a port of a model in Python, and adds slow syncs, large bundles, leaps of the steady clock and retirements.
@@ -88,7 +104,9 @@ What went wrong:
 
 [The fault simulator](../testing/sim/src/world/claims.rs) runs claims on real engines, beside all its other faults and checks. Each claim takes a number from one counter, and changes a plain row. Its first run failed 96 of 100 seeds on pruning. The model host looked for tombstones only after decrees and reports, and a bundle can now free them too. The real writer looks after every batch.
 
-`meshrow-check run --claim-rate 100` records claims, counters, transfers and locks on real processes, over HTTP and PostgreSQL. The checker is `todc-utils`, which is small, has no dependencies, and has not had a release lately. `porcupine-rs` brings `criterion` and `paste` into every build, and Porcupine itself needs Go. The default storm leaves no majority for most of its length, so add `--faults 2` to see more changes of leader.
+Since then 1,400 seeds from five of its ranges have kept claims linearizable. Two of them failed `NoStaleAnswers` on plain writes inside the fault model, and are [listed](bugs/suspected.md). The ranges of guarantors, moves and evictions have not been swept with claims.
+
+`meshrow-check run --claim-rate 100` records claims, counters, transfers and locks on real processes, over HTTP and PostgreSQL. The checker is `todc-utils`, which is small, has no dependencies, and has not had a release lately. `porcupine-rs` brings `criterion` and `paste` into every build, and Porcupine itself needs Go. The default storm leaves no majority for most of its length, so add `--faults 2` to see more changes of leader. Three runs of 100 to 160 s kept the promise, with 2,300 writes and 147 in doubt. With its reads made local, the checker failed a run of 69 writes.
 
 ## `expect_rows`
 
@@ -99,6 +117,7 @@ The Rust client took any conflict for a refusal of its new key, and sent the wri
 ## What remains
 
 - **A second reader** should list the manual's promises, and check them under faults.
+- **Measure** on a quiet machine, with a release build, keys and distant regions.
 - **The leader is the first voter that is up.** It should be near the clients, or at the centre of the voters.
 - **A large plain write just before a claim can stall all claims.** The leader runs a request once it holds the request's causes, and the acceptors must then get them. It should wait until most voters do.
 - **An undo's reservation does not wait for pending bundles,** so it can miss a mixed transaction's change to its rows. That change then merges as a concurrent write.

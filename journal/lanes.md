@@ -78,7 +78,7 @@ The first two columns took turns. The third is of a later commit, on another suc
 
 `crates/store/tests/lanes` merges random histories with 0, 1 and 7 lanes, and compares rows and versions with each other, and rows with plain SQLite. It catches the eleven bugs that `testing/mutants/bugs/lanes.toml` gives it, each within four seeds. The twelfth is for `subtrees.rs` in `pages`, which cuts trees of 512-byte pages.
 
-It has run 6,750 of the 10,000 new seeds that we meant to. These are left: 2468..3000, 4439..5000, 6132..7000, 8254..9000 and 10455..11000. The first 4,450 ran with the earlier pool. A seed takes about a second.
+It has run 9,250 of the 10,000 new seeds that we meant to. These are left: 2820..3000, 4797..5000, 6503..6600, 6955..7000, 8619..8630, 8975..9000 and 10809..11000. The first 4,450 ran with the earlier pool. A seed takes about a second.
 
 One of them failed, through a fault of the test. Each store ran its own delete, and one had a later prune point than the others, so they merged different transactions. Own writes are now made only at equal prune points, and their effects must be the same bytes.
 

@@ -48,10 +48,21 @@ By itself, the first version of Room left the link of 1.3 copies 20 s behind: ev
 
 The hand-over took 60 nodes in 60 regions from 429 to 141 ms. Weights also help good links: a load of 10 MB reached ten regions in 4.0 s with 1.1 copies, where it took 4.8 s and 2.0.
 
-The largest run of this design had 180 nodes in 60 regions, six of them with room for 1.3 copies. From 6 s after the narrowing, the p99 over those links was 137 ms. **No run of 900 or 3,000 nodes has ended yet.** One of 900 needs over nine minutes of CPU and 3 GB:
+With 60 regions, six of them on bad links, lag counts from 5 or 6 s after the fault. These are single runs, and those of 900 nodes count only 2 s of writes. **3,000 nodes have not been run.**
+
+| Nodes | The six links | p99 over them | Of the whole fleet |
+|---|---|---|---|
+| 180 | Room for 1.3 copies | 137 | 138 |
+| 900 | Room for 2 | 169 | 145 |
+| 900 | **Room for 1.3** | **4,245** | **Some writes had not arrived 6 s after the last** |
+| 900 | Room for 3.5, beside another origin's 4 MB | **274** | 191 |
+| 900 | 20% loss | 137 | 139 |
+| 900 | Each flaps towards one other region | 119 | 139 |
+
+So 900 nodes miss the target at 1.3. We have not traced that. The likely cause is the messages that are not writes: the mean region receives about 1 Mbit/s more at 900 nodes than at 180, which is all the spare room. Summaries and voters' positions grow with the fleet, and nothing spares a thin link of them. Start there:
 
 ```sh
-cargo run --release -p meshrow-traffic -- run --scenario thin --settle 5 --seconds 11
+cargo run --release -p meshrow-traffic -- run --scenario thin --settle 5 --seconds 9 --rows 400000
 ```
 
 ## Fewer copies on good links

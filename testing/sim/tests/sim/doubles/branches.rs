@@ -511,7 +511,9 @@ fn images_that_restart_with_all_that_they_lost_still_notice_that_their_runs_are_
         let later = images_of(world, &[3]);
         world.just_until(|world| world.disk(4).fleet_state.sealable() >= lost[0].time)?;
         let cut = world.isolate(&[4]);
-        world.crash(3);
+        (1..4).for_each(|host| world.crash(host));
+        // If n3's last report reached an image, n3 would learn that it was rolled back, and refuse their runs.
+        world.run(SECOND)?;
         boot_from(world, images)?;
         boot_from(world, later)?;
         world.commit(0, Upsert(1, 8))?;

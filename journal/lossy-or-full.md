@@ -34,6 +34,31 @@ The last row also had real-time priority, so part of its gain is a quieter machi
 
 With a link of 1.3 times one copy, which came suddenly, lag was 91/267/456 over 40 s, and 90/190/410 without the first three. An `iperf3` flow on a link of 10 Mbit/s got 6.3 with CUBIC and 6.3 to 7.1 with BBR, of the 7.3 that one copy leaves. Those flows keep the queue full, so our p99 was 340 to 390 ms beside them.
 
+## On a quiet machine
+
+Commit c8b5a132, with the overlay's changes, ran each case once on four cores of its own. Each span includes the moment when the link turns bad.
+
+| Link | Lag | The target of 250 ms at p99 |
+|---|---|---|
+| A region loses 20% | 80/214/299 | Met |
+| 30% | 81/245/391 | Met; the target there is 1 s |
+| One node loses 15% | 14/69/91 | Met |
+| 2.7 times the room for one copy | 80/113/153 | Met |
+| 1.3 times | 80/367/768 | Missed |
+| Other origins, beside 10 MB of bulk on 10 Mbit/s | 84/359/471 | Missed |
+
+We have no trace of either miss. The first is probably the overflow before spare copies stop, as in the run above. The second may be BBR's start, since bulk has no limit until it has met a queue.
+
+On good links, 0.5.0 and that commit ran `meshrow bench --nodes 9 --regions 3 --rows 20k --duration 10` in turn, three times each. The commit also has all other changes since 0.5.0. In its first two runs the host held back 21 to 23 s of CPU, against 1 to 8 in the rest.
+
+| | Excess at p99, ms: 0.5.0 | Now | CPU, µs a row: 0.5.0 | Now |
+|---|---|---|---|---|
+| Calm | 12.3, 12.8, 12.4 | 14.3, 15.1, 11.2 | 74, 72, 71 | 71, 69, 74 |
+| 1% loss | 16.1, 15.3, 17.4 | 22.1, 17.1, 14.2 | 73, 72, 71 | 76, 72, 71 |
+| A node is killed, a relay if one can be | 12.0, 12.1, 11.2 | 14.1, 16.2, 13.0 | 71, 70, 68 | 75, 72, 68 |
+
+CPU is unchanged. Lag was worse in the two starved runs, and in the third only after the kill. So "no worse" is not shown.
+
 ## The choices
 
 **The receiver measures the queue.** Each datagram has two more bytes, for its sender's clock. Round trips would have needed no new bytes. But a sound path asks for a report only every 0.5 to 3 s, and a link at twice its rate fills a queue of 100 ms in less than that. Asking more often would cost every good link packets. The sender still caps the figure by the round trip, so that a clock's jump cannot feign a queue.
@@ -87,6 +112,8 @@ So a transfer on a cold connection takes about a quarter of a round trip more, a
 
 ## What is left
 
+- The two misses above. Try starting bulk at a low rate on a path that has lately had a queue.
+- The bad hour's phase `thin` ran once, on starved cores, and had a p99 of 12 s. The busy writer may have been behind the link, which the phase now avoids. It has not been measured since.
 - Bulk on a lossy path is still TCP, and its rate there is unmeasured. The tunnel could take it, given flow control.
 - A link that is thin and lossy at once was not run. Copies stop at a queue of 50 ms, and repeats must then do.
 - The overlay still numbers and resends batches, which 0.5.0 needs. Between newer nodes that is done twice, and could go with format 6.

@@ -63,7 +63,7 @@ fn a_refusal_shows_what_to_write() {
         (&format!("CREATE TABLE t (l TEXT COLLATE NOCASE PRIMARY KEY {lease})"), "no collation"),
         (
             &format!("CREATE TABLE t (l TEXT {lease}, m TEXT {lease}, PRIMARY KEY (l, m))"),
-            "only one",
+            "a lease, only once",
         ),
         ("CREATE TABLE t (l TEXT PRIMARY KEY REFERENCES meshrow_leases)", lease),
         (&format!("ALTER TABLE bans ADD l TEXT {lease}"), "new table's lease"),

@@ -14,6 +14,7 @@ use crate::control::Candidate;
 use crate::engine::delivery::inbox::Inbox;
 use crate::fleet_state::{FleetState, Member};
 use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND};
+use crate::replica::mark::Assurance;
 use crate::wire::{Purpose, Reply, Standing, VersionVector};
 
 /// An intact member serves alone after this long without word from a running peer.
@@ -45,6 +46,7 @@ pub struct Gate {
     /// it ever showed. Any other disk must hear from a peer.
     patience: Option<Micros>,
     others: usize,
+    second_opinion: Micros,
     targets: BTreeMap<Address, Target>,
     shunned: BTreeMap<Address, Micros>,
     /// Addresses at which something other than a member has answered.
@@ -97,6 +99,7 @@ impl Gate {
             patience: is_returning.then_some(patience),
             me,
             others,
+            second_opinion: SECOND_OPINION,
             targets: BTreeMap::new(),
             shunned: BTreeMap::new(),
             absent: BTreeSet::new(),
@@ -106,6 +109,17 @@ impl Gate {
             admitted_at: None,
             brought: fleet_state.origins().iter().map(|(id, held)| (*id, held.version)).collect(),
             unshared: None,
+        }
+    }
+
+    /// A mark that is ahead of the disk belies an operator's word for it. The first peer to answer may
+    /// then be an image too, so far ones get the time that they need to refuse what it holds.
+    pub fn given(self, assurance: &Assurance, held: &FleetState) -> Self {
+        match assurance {
+            Assurance::Operator(Some(mark)) if !mark.is_reached_by(held) => {
+                Self { second_opinion: ALONE, ..self }
+            }
+            _ => self,
         }
     }
 
@@ -280,7 +294,7 @@ impl Gate {
             return self.without_running_peers(now);
         };
         let enough = self.running().count() >= ENOUGH_OPINIONS.min(self.others.max(1));
-        if !enough && now < first_at + SECOND_OPINION {
+        if !enough && now < first_at + self.second_opinion {
             return Passage::Closed(Obstacle::Behind);
         }
         Passage::Open { alone: false }

@@ -107,7 +107,10 @@ impl Startup {
             came_with_data,
             former_member: boot.former_member,
             alone: false,
-            gate: Some(Gate::new(now, me, fleet_state, has_seeds, is_member || moved.is_assured)),
+            gate: Some(
+                Gate::new(now, me, fleet_state, has_seeds, is_member || moved.is_assured)
+                    .given(assurance, fleet_state),
+            ),
             seeds: Seeds::default(),
             join_at: 0,
             start_at: 0,

@@ -218,9 +218,12 @@ impl Desk {
         let mut outcome = Flight::sync(flights)
             .map_err(|Unsynced { error, is_gone }| (Error::from(error), is_gone));
         self.state.lock().sync_time = began.elapsed();
-        for (ended, position, news) in batches {
+        for (ended, position, mut news) in batches {
             outcome = outcome.and_then(|names| {
                 assert!(self.log.end() >= position, "a batch is shown only once it is synced");
+                // This takes a while, and the checkpoint that follows the showing needs that room.
+                let peers = news.batch.txns.iter_mut().filter(|txn| txn.id().origin != self.origin);
+                peers.for_each(|txn| leave_staged_copy(txn, &self.log));
                 self.shared.shown.add(&news.batch.txns);
                 ended.show().map(|()| names).map_err(|error| (error.into(), false))
             });
@@ -244,7 +247,7 @@ impl Desk {
     }
 
     fn announce(&self, News { batch, entries, rows, landmark: expected }: News) {
-        let (Committed { mut txns, replies, has_skipped }, shared) = (batch, &self.shared);
+        let (Committed { txns, replies, has_skipped }, shared) = (batch, &self.shared);
         shared.stats.lock().rows_applied += rows;
         if !txns.is_empty() {
             shared.history.add(entries, &txns, self.origin);
@@ -252,8 +255,6 @@ impl Desk {
                 txns.iter().for_each(|txn| _ = fleet_state.apply(txn));
                 assert_eq!(landmark(fleet_state), expected, "readers' ledger is the file's");
             });
-            let peers = txns.iter_mut().filter(|txn| txn.id().origin != self.origin);
-            peers.for_each(|txn| leave_staged_copy(txn, &self.log));
             shared.emit(self.origin, Event::Committed(txns));
         }
         if has_skipped {

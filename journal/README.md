@@ -95,6 +95,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | What stops one client from hurting the rest? | [Budgets](budgets.md), [Grants](grants.md), [Overload](overload.md), [Fair by cost](fair-by-cost.md) |
 | How do PostgreSQL clients work? | [Transactions](postgres-transactions.md), [Running once](running-once.md), [Dialect](postgres-dialect.md), [One translator](one-translator.md), [SQLite's own faults](sqlite-faults.md), [Ignored clauses](ignored-clauses.md), [Tools](tools.md) |
 | How do live queries work? | [Live queries](live-queries.md), [Incremental subscriptions](incremental-subscriptions.md) |
+| How do rows become files and names? | [Templates and DNS](templates-and-dns.md) |
 | How do rows go by themselves? | [Leases and expiry](leases.md) |
 | How do undo and dumps work? | [History](history.md), [Undo](undo.md), [Dumps](dumps.md) |
 | How does an operator see trouble? | [Verdict](verdict.md), [Monitoring](monitoring.md), [Who lags](who-lags.md) |

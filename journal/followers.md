@@ -29,7 +29,18 @@ All but the last lost on paper.
 
 ## Figures
 
-These come from one run of [the benchmark](../docs/internals/benchmark.md#followers) with 4M rows, 6,000 row changes a second and TLS. Each node had one core of a machine whose load was 130, and moments did not yet keep their answers. So only the bytes and the CPU can be trusted. **The targets for lag and for 1,000 followers have not been measured.**
+One run of 7d8fcd21 on a quiet machine of 32 cores, with `cargo bench --bench followers -- --seconds 6`. Lags are in ms.
+
+| Phase | The upstream's p50, p99 | Its cores | What a follower adds: p50, p99 |
+|---|---|---|---|
+| No follower | 2.2, 5.1 | 0.23 | |
+| One follower, just after its first copy of 14 s | 2.7, **150** | 0.41 | 0.8, **13.7** |
+| 1,000 light followers more | 7.1, **21** | 3.55 | 4.4, **15.5** |
+| Those return at once, in 3.4 s | 7.0, 60 | 3.46 | 1.9, 18.2 |
+
+So both aims for lag are missed: 5 ms for a follower, and a tenth for its upstream. The streams take 3.3 cores, against the floor of 1.5 below. After an upstream's restart the follower was current in 2.6 s, with 1.04 MB, which meets that aim.
+
+The earlier figures come from one run of [the benchmark](../docs/internals/benchmark.md#followers) with 4M rows, 6,000 row changes a second and TLS. Each node had one core of a machine whose load was 130, and moments did not yet keep their answers. So only the bytes and the CPU can be trusted.
 
 | Measure | Target | Measured |
 |---|---|---|

@@ -78,13 +78,13 @@ The first two columns took turns. The third is of a later commit, on another suc
 
 `crates/store/tests/lanes` merges random histories with 0, 1 and 7 lanes, and compares rows and versions with each other, and rows with plain SQLite. It catches the eleven bugs that `testing/mutants/bugs/lanes.toml` gives it, each within four seeds. The twelfth is for `subtrees.rs` in `pages`, which cuts trees of 512-byte pages.
 
-It has run 9,250 of the 10,000 new seeds that we meant to. These are left: 2820..3000, 4797..5000, 6503..6600, 6955..7000, 8619..8630, 8975..9000 and 10809..11000. The first 4,450 ran with the earlier pool. A seed takes about a second.
+It has passed 10,000 new seeds, of which one failed until the test gave its three stores the same own writes. The first 4,450 ran with the earlier pool. A seed takes about a second.
 
 One of them failed, through a fault of the test. Each store ran its own delete, and one had a later prune point than the others, so they merged different transactions. Own writes are now made only at equal prune points, and their effects must be the same bytes.
 
 ## Next
 
-- Run the remaining seeds, and then the rate targets on real nodes.
+- Run the rate targets on real nodes.
 - Size lots by the number of lanes. Commit 4b77ea10 has `Schedule::set_lanes`, which must be called after `Queue::close`. Check small writes' acknowledgements beside a mass delete of wide rows.
 - With seven lanes, 1.8 of a narrow row's 3.6 µs are the writer's alone: 0.55 to log and record its transaction, 0.25 for the queue of versions and its runs, 0.12 for frames' headers, and 0.85 between batches, for the publisher and checkpoints. That bounds a node near 550,000 rows a second. The lanes' part would take 0.6 if it scaled, and takes 1.7.
 - The disk takes 1.2 KB for a narrow row and 7 to 10 KB for a wide one. That is 340 and 570 MB a second at these rates, so it may be the next bound.

@@ -67,3 +67,10 @@ We tried accepting either node of the larger half. A second reader, a model, rej
 ## The main job on 60 processes
 
 One run of f07fa309, with [the manual's command](../docs/performance.md) and the files in memory, passed every check. Lag at p99 was 137 ms, and 5.7 ms above each pair's floor, also after three nodes were killed. It was not alternated with 0.5.0.
+
+## Two planted bugs that are caught less well
+
+A second reader, a model, judged both of these changes weaker.
+
+- **`recall-no-donor`** is no longer caught by its simulator test, since the changes for bad links. It now names a unit test, which does not cover the call in `transfer/mod.rs`. A history that needs the recall should be restored.
+- **`rows-without-schema`** needs a race. The checker found it in the first seed of one run, and in none of five seeds in the next. It may now search 15. Its rate of detection is unmeasured, and a staging that makes the race sure would be better.

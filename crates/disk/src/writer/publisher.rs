@@ -162,7 +162,8 @@ impl Publisher {
     }
 
     /// Tells of a batch that the writer has synced and shown itself.
-    pub fn announce(&self, news: News) {
+    pub fn announce(&self, mut news: News) {
+        self.desk.leave_staged_copies(&mut news);
         self.desk.announce(news);
     }
 }
@@ -222,8 +223,7 @@ impl Desk {
             outcome = outcome.and_then(|names| {
                 assert!(self.log.end() >= position, "a batch is shown only once it is synced");
                 // This takes a while, and the checkpoint that follows the showing needs that room.
-                let peers = news.batch.txns.iter_mut().filter(|txn| txn.id().origin != self.origin);
-                peers.for_each(|txn| leave_staged_copy(txn, &self.log));
+                self.leave_staged_copies(&mut news);
                 self.shared.shown.add(&news.batch.txns);
                 ended.show().map(|()| names).map_err(|error| (error.into(), false))
             });
@@ -233,6 +233,11 @@ impl Desk {
             }
         }
         outcome.map(drop).map_err(|(error, _)| error)
+    }
+
+    fn leave_staged_copies(&self, news: &mut News) {
+        let peers = news.batch.txns.iter_mut().filter(|txn| txn.id().origin != self.origin);
+        peers.for_each(|txn| leave_staged_copy(txn, &self.log));
     }
 
     fn announce_once_kept(&self, news: News, names: Names) {

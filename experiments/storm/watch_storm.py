@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a benchmark, and says what its nodes' threads did in the seconds before its load ended.
 
-watch.py SECONDS meshrow bench ...
+watch_storm.py SECONDS meshrow bench ...
 """
 
 import subprocess

@@ -108,7 +108,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | What did reviews find? | [Assumptions](assumptions.md), [Hidden failures](hidden-failures.md), [Exceptions](exceptions.md), [Refused in 0.3.0](refused-in-0.3.0.md), [Checks of 0.4.0](checks-of-0.4.0.md), [Checks of 0.5.0](checks-of-0.5.0.md), [Checks of 0.6.0](checks-of-0.6.0.md), [Which limits are real](limits-of-the-design.md) |
 | Can a newcomer learn from the manual? | [Manual](manual.md) |
 | Which releases run side by side? | [Old releases](old-releases.md) |
-| How is the code laid out? | [Names](names.md), [Layers](layers.md) |
+| How is the code laid out? | [Names](names.md), [Layers](layers.md), [The store as five crates](store-crates.md) |
 | How do we measure? | [Baseline](baseline.md), [Bad hour](bad-hour.md) |
 | What happened on real machines? | [Separate machines](separate-machines.md), [Full size](full-size.md), [The bad hour at 900](bad-hour-at-900.md), [Overrun nodes](overrun.md), [The bad hour again](bad-hour-again.md) |
 | How far does it scale? | [Fleet size](fleet-size.md), [File size](file-size.md) |

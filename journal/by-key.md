@@ -17,7 +17,7 @@ SQLite's engine, its page cache, the capture triggers, a savepoint and the sandb
 
 ## The design
 
-`store/src/sql/keyed` reads inserts, upserts, and updates and deletes by a key or its first parts. Values are parameters, literals, sums of integers, and lookups by key in another table.
+`sql/src/sql/keyed` reads inserts, upserts, and updates and deletes by a key or its first parts. Values are parameters, literals, sums of integers, and lookups by key in another table.
 
 A second way to run SQL is a place for bugs, so it decides as little as it can:
 

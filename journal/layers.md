@@ -133,7 +133,7 @@ Cargo allows none between crates. Between a crate's top-level modules, `history`
 ## Next
 
 1. Break the cycle in `disk`: move `Shared`, `Replica` and `Moment` below the folders that use them. Then do `store`.
-2. Split `bring_back` in `store/src/durable/repair.rs`. At 159 lines it is the longest function.
+2. Split `bring_back` in `file/src/durable/repair.rs`. At 159 lines it is the longest function.
 3. Once 0.3.0 need not be upgraded directly, delete the branches for moves
    before format 4.
 4. Send a trusted disk that has moved through `moved.rs` too. The clone detector could then drop its

@@ -77,7 +77,7 @@ only the first row shows a gain. Three more runs of the update took 3.6 to 4.6 a
 | Delete a whole table | 2.7, 5.5 | 5.8, 4.8 |
 | Update one column of 10,000 rows of 500 | 3.2, 4.3 | 3.7, 1.2 |
 
-- **Own writes widen the cache too** (`store/src/file/cache.rs`), after 128 rows in a batch. Only peers' rows did. A wide cache also stops reads from the map, whose pages are
+- **Own writes widen the cache too** (`file/src/file/cache.rs`), after 128 rows in a batch. Only peers' rows did. A wide cache also stops reads from the map, whose pages are
   checked again at each use. It did nothing for a load of 700,000 rows on three nodes: 14.5 s before, and 15.0 after with gathering and the waiting batch.
 - **A statement keeps the writer for up to 5 s while nothing waits.** SQLite finds all rows before it changes one if the table has triggers, so a large statement
   lost its turn and ran twice. Our first limit was 1 s, which made larger statements slower: they wasted that second and then still ran twice. In a busy fleet nothing changes.

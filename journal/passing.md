@@ -24,7 +24,7 @@ All but the last were judged by reasoning.
 
 ## The design
 
-The slow write's statements are compiled before its view opens, which gives a plan for each table (`store/src/workspace/passing`). The writer runs each other write as usual, and judges its effects before it keeps them.
+The slow write's statements are compiled before its view opens, which gives a plan for each table (`sql/src/workspace/passing`). The writer runs each other write as usual, and judges its effects before it keeps them.
 
 - **An update or delete that judges each row by itself** is run again for just the keys that passers touched, on a later view, and its earlier effects on those keys are dropped. That is PostgreSQL's recheck under
   `READ COMMITTED`, but it also takes in rows that are new or have begun to match, so the result is serial. Rounds shrink, and such passers wait during the last.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a transaction gets `40001`, even if it has not read its row.
 
-**Test.** `an_insert_fits_only_while_the_columns_that_it_leaves_out_get_the_same_values` in `crates/store/src/sql/schema.rs`, which fails without the fix.
+**Test.** `an_insert_fits_only_while_the_columns_that_it_leaves_out_get_the_same_values` in `crates/sql/src/sql/schema.rs`, which fails without the fix.

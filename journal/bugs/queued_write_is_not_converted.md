@@ -9,7 +9,7 @@ stored in the `TEXT` column that had replaced a `DATE`.
 **Cause.** A statement was rewritten once, for the schema of that moment, and its client's text was thrown away. Nothing that ran it later looked
 at the schema again. The same was true of queries, of subscriptions, and of [the PostgreSQL port](commit_shifts_values_after_schema_change.md).
 
-**Fix.** Every connection that runs clients' SQL now holds the schema that it sees (`crates/store/src/sql/schema.rs`), and has the last word.
+**Fix.** Every connection that runs clients' SQL now holds the schema that it sees (`crates/sql/src/sql/schema.rs`), and has the last word.
 
 - A write keeps its client's text. It is still converted before it is queued, to spare the writer, and the writer or the private view converts it again
   if its own schema differs.

@@ -6,7 +6,7 @@
 
 **Cause.** Unread replies could fill half of the budget. Later ones went to files, but each connection then held two or three copies of 64 KiB, which came with our [checks of mapped files](flipped_bit_in_overflow_file_is_replicated.md). History and the schema never went to files. A paused `COPY FROM` kept its whole buffer after it had moved to one. No rule refused such clients before it refused small reads.
 
-**Fix.** `store/src/budget/unsent.rs` has the rules, and every route's reply passes through `node/src/http/outbox.rs`. Long replies on both ports share a sixteenth of the budget, and the rest wait in files. They leave in [pieces that shrink in a crowd](h2_subscribers_outgrow_budget.md). TLS holds 32 KiB for a connection, where it held 64. From 55% of the budget, a read over HTTP is refused if its reply is long, or if its connection leaves 32 replies unread. A write's reply is never refused.
+**Fix.** `budget/src/budget/unsent.rs` has the rules, and every route's reply passes through `node/src/http/outbox.rs`. Long replies on both ports share a sixteenth of the budget, and the rest wait in files. They leave in [pieces that shrink in a crowd](h2_subscribers_outgrow_budget.md). TLS holds 32 KiB for a connection, where it held 64. From 55% of the budget, a read over HTTP is refused if its reply is long, or if its connection leaves 32 replies unread. A write's reply is never refused.
 
 Each row below is one run with a budget of 256 MiB. The first three are the finder's script, whose own figures are the earlier ones. In the others, each client stalls in about 0.5 MB, or in 10,000 entries of history.
 

@@ -114,7 +114,10 @@ impl Table for TableDraft<'_> {
 impl follow::Draft for TableDraft<'_> {
     fn write(&mut self, effects: Vec<u8>) -> Result<()> {
         let effects = Bytes::from(effects);
-        self.rows.commit(&effects)?;
+        let db = self.rows.source();
+        db.begin()?;
+        db.write_settled(&effects)?;
+        db.commit()?;
         self.changes.take_if(|changes| {
             changes.bytes += effects.len();
             changes.sections.push((self.rows.shape().table, effects));

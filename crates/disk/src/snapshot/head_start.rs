@@ -60,7 +60,9 @@ impl HeadStart {
 
     /// `draft` must be a fork of the staged file.
     pub fn finish(mut self, draft: &Database) -> Result<Option<Publication>, Error> {
-        self.publication.iter_mut().try_for_each(|it| it.turn_to(draft))?;
+        if let Some(publication) = &mut self.publication {
+            publication.turn_to(draft.pages()?);
+        }
         Ok(self.publication)
     }
 }

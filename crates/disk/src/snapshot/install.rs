@@ -131,12 +131,12 @@ fn merge_into_image(
     let (Moment { pages, position, .. }, donor) = (local, &image.manifest.fleet_state);
     let mut open = |ours: Option<(SchemaHistory, ChunkReader)>| {
         let Received { staged, recent } = image.wait(|| head_start.advance(context))?;
-        let mut db = staged.fork(&context.dir.scratch())?;
+        let mut db = Database::fork(staged.still(&context.dir.scratch())?, &context.dir.scratch())?;
         if let Some((schema, changes)) = ours {
             db.follow_schema(&schema)?;
             db = difference::merge(changes, db, donor)?;
             // Until now the pages that changed have had the room that was counted for the WAL.
-            staged.yield_to(&db)?;
+            staged.yield_to(&*db.pages()?)?;
         }
         // Replies that come later are in the log, and repeating some does no harm.
         let live = context.run.ask(Freeze)?;

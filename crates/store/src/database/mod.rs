@@ -1,7 +1,9 @@
 //! The writer's side of the file: batches of local and peers' transactions.
 
+mod check;
 mod ended;
 mod evaluated;
+mod indexes;
 mod keyed;
 mod merge;
 mod own;
@@ -14,8 +16,9 @@ mod room;
 mod rows;
 mod schema_history;
 mod settled;
+#[cfg(test)]
+mod tests;
 mod tombstones;
-pub(crate) mod unbuilt;
 mod zeros;
 
 use std::collections::hash_map::Entry;
@@ -43,6 +46,7 @@ pub use self::schema_history::SchemaHistory;
 use crate::durable::{self, Checkpointer, Purpose};
 use crate::file::copy;
 use crate::file::mapped::Mapped;
+use crate::forks::Fork;
 use crate::integrity::{seal, structure};
 use crate::pager::{self, Pager};
 use crate::read::feed::{Commit, Feed};
@@ -50,44 +54,19 @@ use crate::rows::direct::{Direct, Own, Plan};
 use crate::rows::layout::Layout;
 use crate::rows::prepared::Prepared;
 use crate::rows::replica::{Recorded, Replica, Tables};
+use crate::rows::unbuilt;
 use crate::rows::uncomputable::Review;
 use crate::sql::capture::Capture;
 use crate::sql::keyed::Keyed;
 use crate::sql::runner::{Request, Runner};
 use crate::sql::sandbox::Sandbox;
 use crate::sql::turn::Rivals;
-use crate::versions::Versions;
-use crate::workspace::Fork;
+use crate::versions::{self, Versions};
 use crate::workspace::passing::Passings;
-use crate::{Error, Limits, Passing, Result, Schema, View, file};
+use crate::{Error, Limits, Local, Passing, Result, Schema, file};
 
 /// A transaction of this many rows may have neighbouring keys, and gains by sorting its changes to indexes.
 const MANY_ROWS: Threshold<usize> = threshold::Path::Sorting.at(64, 2);
-
-/// What a client's transaction did.
-#[derive(Debug, Default)]
-pub struct Local {
-    pub results: Vec<StatementResult>,
-    /// Its encoded effects. Empty if it changed nothing.
-    pub rows: Bytes,
-    pub row_count: u64,
-    /// The values that it replaced, for [`OldRows`](crate::OldRows), unless they could not be kept.
-    pub before: Option<Bytes>,
-    /// The inserts of the rows that it updated: of each origin's, only the last.
-    pub deps: Vec<HlcTimestamp>,
-    /// What [`Script::alone_since`](crate::Script::alone_since) asks, if that is yet to be checked.
-    pub alone_since: Option<Micros>,
-    /// Its [`Script::locks`](crate::Script::locks), if those are yet to be noted.
-    pub locks: Vec<String>,
-    /// The count of effects at the end of each statement, if they ran in a workspace and were kept apart.
-    pub ends: Vec<u64>,
-    /// How many of those ran as queries, and changed no page there.
-    pub queried: usize,
-    /// What its statements saw, if they ran in a workspace.
-    pub view: Option<View>,
-    /// Its rows were made under another schema, so this one's constraints have yet to see them.
-    pub is_unchecked: bool,
-}
 
 /// Work that the open batch has done.
 ///
@@ -258,7 +237,7 @@ impl Database {
         if checkpointer.as_ref().is_some_and(|it| it.checksums().is_hidden.load(Relaxed)) {
             reindex::fill_own_indexes(&conn)?;
         }
-        file::upgrade(&conn)?;
+        versions::upgrade(&conn)?;
         file::forget_statistics(&conn)?;
         let mut database = Self {
             sandbox: Sandbox::install(&mut conn, true)?,

@@ -193,7 +193,8 @@ impl Database {
         self.publish(publication, &mut fork, Commit::of_anything())
     }
 
-    pub(crate) fn pages(&self) -> Result<Arc<dyn Pages>> {
+    /// Its pages, as last committed.
+    pub fn pages(&self) -> Result<Arc<dyn Pages>> {
         Ok(match (&self.fork, &self.checkpointer) {
             (Some(fork), _) => fork.clone(),
             (_, Some(live)) => live.stills.take(&self.conn, &self.path, &self.dir)?.finish()?,

@@ -45,3 +45,9 @@ impl Database {
         self.commit()
     }
 }
+
+impl crate::Connected for &mut Database {
+    fn connection(&self) -> &rusqlite::Connection {
+        Database::connection(self)
+    }
+}

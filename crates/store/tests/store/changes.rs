@@ -77,7 +77,7 @@ fn an_image_and_what_is_merged_into_it_take_the_disk_of_one_file() {
         merge.carry_out(&mut db, &verdicts).unwrap();
     }
     merge.finish(&mut db).unwrap();
-    image.yield_to(&db).unwrap();
+    image.yield_to(&*db.pages().unwrap()).unwrap();
 
     let kept = image.path().metadata().unwrap().blocks() * 512;
     assert!(kept < still.bytes() / 3, "{kept} of {} bytes", still.bytes());

@@ -177,9 +177,9 @@ fn a_file_that_is_written_ahead_as_it_arrives_comes_out_as_its_fork_whatever_eit
                 // The largest overwrite every frame so far.
                 node.apply(&[&draw(rng, [1, 20, [20, 2000][seed as usize % 2]])]);
             }
-            let mut fork = staged.fork(&dir).unwrap();
+            let mut fork = Database::fork(staged.still(&dir).unwrap(), &dir).unwrap();
             apply(&mut fork, &[&draw(rng, [1, 50, 500])]);
-            publication.turn_to(&fork).unwrap();
+            publication.turn_to(fork.pages().unwrap());
             for _ in 0..rng.usize(..3) {
                 publication.write_ahead().unwrap();
                 apply(&mut fork, &[&draw(rng, [1, 50, 500])]);

@@ -1,6 +1,0 @@
-//! Reading the database from threads other than the writer's.
-
-pub(crate) mod by_key;
-pub(crate) mod drain;
-pub(crate) mod feed;
-pub(crate) mod readers;

@@ -1,0 +1,424 @@
+//! The queue of recently written versions: a blob for each commit, and an index of them in memory.
+
+mod date;
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::io::Write;
+use std::path::Path;
+
+use bytes::Bytes;
+use foldhash::quality::RandomState;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+use meshrow_core::ids::Micros;
+use meshrow_core::mapped::{confirm, is_mapped};
+use meshrow_core::rows::{RowVersions, ValueRef, take_varint};
+use rusqlite::Connection;
+use rusqlite::types::ValueRef::{Blob, Integer};
+
+use super::damaged;
+use crate::budget::free_disk;
+use crate::file::mapped;
+use crate::rows::direct::{Direct, Own};
+use crate::rows::key;
+use crate::rows::prepared::Prepared;
+use crate::{Result, Spool};
+
+/// The index grows one shard at a time, so that no commit waits for all of it to be rehashed.
+const SHARDS: usize = 64;
+/// The most keys that are warmed together.
+const WARMED: usize = 32;
+/// What merging a smaller chunk has loaded is still in the processor's cache when the chunk is indexed.
+const WARMED_BYTES: usize = 8 << 10;
+/// With less of the disk free, the queue is read into memory, so that opening a file takes no room.
+const ROOM_TO_SPOOL: u64 = 256 << 20;
+/// Entries in key order lie all over memory, so each is fetched this many steps early.
+const READ_AHEAD: usize = 8;
+
+/// Entries that were written together.
+pub(super) struct Chunk {
+    newest: Micros,
+    bytes: Bytes,
+    /// Each entry is then confirmed whenever it is looked at.
+    is_mapped: bool,
+}
+
+/// Where a key's latest entry is.
+struct Slot {
+    hash: u32,
+    /// The low bits of the chunk's id.
+    chunk: u32,
+    offset: u32,
+}
+
+#[derive(Default)]
+struct Chunks {
+    queue: VecDeque<Chunk>,
+    first_id: i64,
+    bytes: usize,
+}
+
+/// What is in memory, which any thread may read.
+pub(super) struct Queue {
+    chunks: Chunks,
+    shards: [HashTable<Slot>; SHARDS],
+    hasher: RandomState,
+    tombstones: u64,
+}
+
+pub(super) struct Recent {
+    pub queue: Queue,
+    insert: Prepared,
+    delete: Prepared,
+    direct: Direct,
+}
+
+impl Chunk {
+    /// `bytes` are entries, of which none is later than `newest`.
+    pub fn new(newest: Micros, bytes: &[u8]) -> Self {
+        Self { newest, bytes: Bytes::copy_from_slice(bytes), is_mapped: false }
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn key(&self, offset: u32) -> Option<&[u8]> {
+        if self.is_mapped {
+            return self.entry(offset).map(|it| it.0);
+        }
+        let mut rest = self.bytes.get(offset as usize..)?;
+        let len = take_varint(&mut rest)? as usize;
+        rest.get(..len)
+    }
+
+    fn entry(&self, offset: u32) -> Option<(&[u8], &[u8], u32)> {
+        let found = entry(&self.bytes, offset);
+        if self.is_mapped {
+            confirm(self.bytes.get(offset as usize..found.map_or(self.len(), |it| it.2 as usize))?);
+        }
+        found
+    }
+
+    fn keys_from(&self, offset: u32) -> impl Iterator<Item = &[u8]> {
+        std::iter::successors(self.entry(offset), |last| self.entry(last.2)).map(|it| it.0)
+    }
+}
+
+/// The key and encoded versions at `offset`, and where the next entry starts.
+pub(super) fn entry(bytes: &[u8], offset: u32) -> Option<(&[u8], &[u8], u32)> {
+    let mut rest = bytes.get(offset as usize..)?;
+    let mut part = || {
+        let len = take_varint(&mut rest)? as usize;
+        rest.split_off(..len)
+    };
+    let (key, versions) = (part()?, part()?);
+    Some((key, versions, (bytes.len() - rest.len()) as u32))
+}
+
+impl Chunks {
+    fn of(&self, slot: &Slot) -> &Chunk {
+        &self.queue[slot.chunk.wrapping_sub(self.first_id as u32) as usize]
+    }
+
+    fn entry(&self, slot: &Slot) -> (&[u8], &[u8]) {
+        let (key, versions, _) =
+            self.of(slot).entry(slot.offset).expect("it was read when it was indexed");
+        (key, versions)
+    }
+
+    fn next_id(&self) -> i64 {
+        self.first_id + self.queue.len() as i64
+    }
+}
+
+/// The table wants its randomness in both the top and the bottom bits.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        let (chunks, hasher, tombstones) = Default::default();
+        Self { chunks, shards: std::array::from_fn(|_| HashTable::new()), hasher, tombstones }
+    }
+}
+
+impl Queue {
+    fn locate(&self, key: &[u8]) -> (usize, u32) {
+        let hash = self.hasher.hash_one(key);
+        ((hash >> 32) as usize % SHARDS, hash as u32)
+    }
+
+    /// A key's encoded versions.
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let (shard, hash) = self.locate(key);
+        let is_it = |slot: &Slot| slot.hash == hash && self.chunks.entry(slot).0 == key;
+        self.shards[shard].find(widen(hash), is_it).map(|slot| self.chunks.entry(slot).1)
+    }
+
+    /// Starts to load what [`get`](Self::get) will need for these keys. No step waits for another key's, so
+    /// their waits for memory overlap.
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        for slot in self.warm_slots(keys).into_iter().flatten() {
+            crate::file::mapped::prefetch(&self.chunks.of(slot).bytes[slot.offset as usize..][..1]);
+        }
+    }
+
+    /// Gives each key's likely slot, which may be on its way from memory.
+    fn warm_slots<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> [Option<&Slot>; WARMED] {
+        let (mut places, mut slots) = ([None; WARMED], [None; WARMED]);
+        places.iter_mut().zip(keys).for_each(|(place, key)| *place = Some(self.locate(key)));
+        for (slot, (shard, hash)) in slots.iter_mut().zip(places.into_iter().flatten()) {
+            *slot = self.shards[shard].iter_hash(widen(hash)).next();
+            slot.inspect(|slot| crate::file::mapped::prefetch(std::slice::from_ref(*slot)));
+        }
+        slots
+    }
+
+    fn index(&mut self, chunk: Chunk) -> Result<()> {
+        let (id, at, len) = (self.chunks.next_id(), self.chunks.queue.len(), chunk.bytes.len());
+        self.chunks.bytes += len + size_of::<Chunk>();
+        self.chunks.queue.push_back(chunk);
+        let mut offset = 0;
+        let mut turns = (0..WARMED).cycle();
+        while (offset as usize) < len {
+            if turns.next() == Some(0) && len > WARMED_BYTES {
+                self.warm(self.chunks.queue[at].keys_from(offset));
+            }
+            let (key, versions, next) = self.chunks.queue[at].entry(offset).ok_or_else(damaged)?;
+            let (shard, hash) = self.locate(key);
+            let slot = Slot { hash, chunk: id as u32, offset };
+            let is_it = |slot: &Slot| slot.hash == hash && self.chunks.entry(slot).0 == key;
+            match self.shards[shard].entry(widen(hash), is_it, |slot| widen(slot.hash)) {
+                Entry::Vacant(entry) => _ = entry.insert(slot),
+                Entry::Occupied(mut entry) => {
+                    let old = std::mem::replace(entry.get_mut(), slot);
+                    self.tombstones -=
+                        u64::from(RowVersions::encodes_tombstone(self.chunks.entry(&old).1));
+                }
+            }
+            self.tombstones += u64::from(RowVersions::encodes_tombstone(versions));
+            offset = next;
+        }
+        Ok(())
+    }
+
+    /// Calls `visit` with the offset of each entry, and whether it was its key's latest.
+    fn take_oldest(&mut self, mut visit: impl FnMut(u32, bool)) -> Option<Chunk> {
+        let chunk = self.chunks.queue.pop_front()?;
+        let (id, mut offset) = (self.chunks.first_id, 0);
+        self.chunks.first_id += 1;
+        self.chunks.bytes -= chunk.bytes.len() + size_of::<Chunk>();
+        let mut turns = (0..WARMED).cycle();
+        while let Some((key, versions, next)) = chunk.entry(offset) {
+            if turns.next() == Some(0) {
+                self.warm_slots(chunk.keys_from(offset));
+            }
+            let (shard, hash) = self.locate(key);
+            let is_it = |slot: &Slot| (slot.chunk, slot.offset) == (id as u32, offset);
+            let latest = self.shards[shard].find_entry(widen(hash), is_it).map(|it| it.remove());
+            self.tombstones -=
+                u64::from(latest.is_ok() && RowVersions::encodes_tombstone(versions));
+            visit(offset, latest.is_ok());
+            offset = next;
+        }
+        Some(chunk)
+    }
+}
+
+impl Recent {
+    pub fn open(conn: &Connection, direct: &Direct) -> Result<Self> {
+        let mut recent = Self {
+            queue: Queue::default(),
+            direct: direct.clone(),
+            insert: Prepared::new(conn, "INSERT INTO _meshrow_recent VALUES (?, ?, ?)")?,
+            delete: Prepared::new(conn, "DELETE FROM _meshrow_recent WHERE id = ?")?,
+        };
+        let (first_id, chunks) = read_chunks(conn)?;
+        recent.queue.chunks.first_id = first_id;
+        chunks.into_iter().try_for_each(|chunk| recent.queue.index(chunk))?;
+        Ok(recent)
+    }
+
+    /// Frees the memory, and leaves the file alone.
+    pub fn clear(&mut self) {
+        self.queue = Queue::default();
+    }
+
+    pub fn push(&mut self, chunk: Chunk) -> Result<()> {
+        let (id, newest) = (self.queue.chunks.next_id(), chunk.newest.cast_signed());
+        if !self.direct.set(Own::Recent, &[Integer(id), Integer(newest), Blob(&chunk.bytes)])? {
+            let [id, newest] = [id, newest].map(ValueRef::Integer);
+            self.insert.execute([id, newest, ValueRef::Blob(&chunk.bytes)])?;
+        }
+        self.queue.index(chunk)
+    }
+
+    /// Removes the oldest chunk, and gives the number of its entries.
+    pub fn pop(&mut self) -> Result<usize> {
+        let mut count = 0;
+        self.take_oldest(|_, _| count += 1)?;
+        Ok(count)
+    }
+
+    /// Removes the oldest chunks, leaving at most `bytes`. Gives those of their entries that no
+    /// later chunk has replaced.
+    pub fn pop_sorted(&mut self, bytes: usize) -> Result<Sorted> {
+        let (mut chunks, mut places) = (Vec::new(), Vec::new());
+        while self.queue.chunks.bytes > bytes {
+            let number = chunks.len() as u32;
+            let note =
+                |offset, is_latest: bool| places.extend(is_latest.then_some((number, offset)));
+            chunks.extend(self.take_oldest(note)?);
+        }
+        Ok(Sorted::new(chunks, places))
+    }
+
+    fn take_oldest(&mut self, visit: impl FnMut(u32, bool)) -> Result<Option<Chunk>> {
+        let id = self.queue.chunks.first_id;
+        let Some(chunk) = self.queue.take_oldest(visit) else { return Ok(None) };
+        if !self.direct.set(Own::Recent, &[Integer(id)])? {
+            self.delete.execute([ValueRef::Integer(id)])?;
+        }
+        Ok(Some(chunk))
+    }
+
+    /// The newest time in the oldest chunk.
+    pub fn oldest(&self) -> Option<Micros> {
+        self.queue.chunks.queue.front().map(|chunk| chunk.newest)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.queue.chunks.bytes
+    }
+
+    pub fn tombstones(&self) -> u64 {
+        self.queue.tombstones
+    }
+}
+
+/// The id of the queue's first chunk, and all of them.
+fn read_chunks(conn: &Connection) -> Result<(i64, Vec<Chunk>)> {
+    let mut select = Prepared::new(conn, "SELECT * FROM _meshrow_recent ORDER BY id")?;
+    let mut run = select.run([])?;
+    // A snapshot's merge has three files open, so what is already there stays off the heap.
+    let dir = conn.path().and_then(|path| Path::new(path).parent()).unwrap_or(Path::new("."));
+    let mut spool = (free_disk(dir) >= ROOM_TO_SPOOL).then(|| Spool::new(dir));
+    let (mut heap, mut found, mut first_id) = (Vec::new(), Vec::new(), 0);
+    while run.step()? {
+        let [id, newest, entries] = [0, 1, 2].map(|column| run.get(column).identity());
+        if found.is_empty() {
+            first_id = id.1.cast_signed();
+        } else if first_id + found.len() as i64 != id.1.cast_signed() {
+            return Err(damaged());
+        }
+        match &mut spool {
+            Some(spool) => spool.write_all(entries.2)?,
+            None => heap.push(Chunk::new(newest.1, entries.2)),
+        }
+        found.push((newest.1, entries.2.len()));
+    }
+    let Some(spool) = spool else { return Ok((first_id, heap)) };
+    let mut bytes = spool.finish()?;
+    let is_mapped = is_mapped(&bytes);
+    let chunk = |(newest, len)| Chunk { newest, bytes: bytes.split_to(len), is_mapped };
+    Ok((first_id, found.into_iter().map(chunk).collect()))
+}
+
+/// The last entry of each key in some chunks, in key order.
+#[derive(Default)]
+pub(super) struct Sorted {
+    chunks: Vec<Chunk>,
+    /// Each a chunk's number and an offset. The next is last.
+    places: Vec<(u32, u32)>,
+}
+
+impl Sorted {
+    /// The whole queue of a file.
+    pub fn read(conn: &Connection) -> Result<Self> {
+        let (sorted, is_whole) = Self::of_all(read_chunks(conn)?.1);
+        is_whole.then_some(sorted).ok_or_else(damaged)
+    }
+
+    /// What a damaged file's queue has before its first fault, and after its last.
+    pub fn readable(conn: &Connection) -> Self {
+        let mut chunks = std::collections::BTreeMap::new();
+        for sql in [
+            "SELECT * FROM _meshrow_recent ORDER BY id",
+            "SELECT * FROM _meshrow_recent ORDER BY id DESC",
+        ] {
+            let Ok(mut select) = Prepared::new(conn, sql) else { continue };
+            let Ok(mut run) = select.run([]) else { continue };
+            while let Ok(true) = run.step() {
+                let [id, newest, entries] = [0, 1, 2].map(|column| run.get(column).identity());
+                chunks.insert(id.1, Chunk::new(newest.1, entries.2));
+            }
+        }
+        Self::of_all(chunks.into_values().collect()).0
+    }
+
+    /// Also says whether every entry could be read.
+    fn of_all(chunks: Vec<Chunk>) -> (Self, bool) {
+        let (mut places, mut is_whole) = (Vec::new(), true);
+        for (chunk, number) in chunks.iter().zip(0..) {
+            let mut offset = 0;
+            while (offset as usize) < chunk.len()
+                && let Some((_, _, next)) = chunk.entry(offset)
+            {
+                places.push((number, std::mem::replace(&mut offset, next)));
+            }
+            is_whole &= offset as usize >= chunk.len();
+        }
+        (Self::new(chunks, places), is_whole)
+    }
+
+    fn new(chunks: Vec<Chunk>, places: Vec<(u32, u32)>) -> Self {
+        let key =
+            |(chunk, offset): (u32, u32)| chunks[chunk as usize].key(offset).unwrap_or_default();
+        // Most comparisons then touch no chunk, which would miss the processor's cache.
+        let prefixed = |place| {
+            let prefix = key::prefix(key(place));
+            (((prefix >> 64) as u64, prefix as u64), place)
+        };
+        let mut all: Vec<_> = places.into_iter().map(prefixed).collect();
+        all.sort_unstable_by(|a, b| b.cmp(a));
+        let (mut places, mut fetched, mut done) = (Vec::new(), 0, 0);
+        let mut ties = Vec::new();
+        for group in all.chunk_by(|a, b| a.0 == b.0) {
+            done += group.len();
+            if let [(_, only)] = group {
+                places.push(*only);
+                continue;
+            }
+            let ahead = fetched.max(done - group.len())..all.len().min(done + 4 * READ_AHEAD);
+            fetched = ahead.end;
+            all[ahead].iter().for_each(|(_, place)| prefetch(&chunks, *place));
+            ties.clear();
+            ties.extend(group.iter().map(|(_, place)| (key(*place), *place)));
+            // The sort is stable, so each key's latest entry stays first.
+            ties.sort_by(|a, b| b.0.cmp(a.0));
+            ties.dedup_by_key(|tie| tie.0);
+            places.extend(ties.iter().map(|tie| tie.1));
+        }
+        Self { chunks, places }
+    }
+
+    /// The key and encoded versions here, or `None` past the end.
+    pub fn entry(&self) -> Option<(&[u8], &[u8])> {
+        let &(chunk, offset) = self.places.last()?;
+        self.chunks[chunk as usize].entry(offset).map(|(key, versions, _)| (key, versions))
+    }
+
+    pub fn advance(&mut self) {
+        self.places.pop();
+        if let Some(place) = self.places.iter().nth_back(READ_AHEAD) {
+            prefetch(&self.chunks, *place);
+        }
+    }
+}
+
+fn prefetch(chunks: &[Chunk], (chunk, offset): (u32, u32)) {
+    mapped::prefetch_at(chunks[chunk as usize].bytes[offset as usize..].as_ptr(), 64);
+}

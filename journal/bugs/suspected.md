@@ -20,4 +20,3 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Hang | After a flood, a node whose storage recovered behind a one-way link got no new rows until the heal. | [one-way links](lost_push_on_one_way_link_stalls_origin.md) |
 | Delay | After a heal, one node of a side got the rows without a snapshot while its neighbour merged one. A test fails now and then for that. | [checks](../checks-of-0.6.0.md#a-test-that-fails-now-and-then) |
 | Check | Seed 2700001006 of 87f87ec2 fails `NoStaleAnswers`. One of three voters boots without writes that only a second and its clone held, and seems to count another old clone's answer. The check counts the booting voter as an image and discounts the clones, which is two of three unsound. So it seems to ask more than the fault model. The check is unchanged. | [starting](../starting.md) |
-| Stale | Seed 5700001099 of 87f87ec2 fails `NoStaleAnswers` inside the fault model. In a fleet of three, a voter boots from an image 7 s after it published a retirement. It answers on the word of the one peer that lacks its last plain write and that decree. | [starting](../starting.md) |

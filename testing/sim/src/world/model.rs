@@ -190,8 +190,7 @@ impl World {
                 })
             };
             let mut senders = run.startup.senders.iter();
-            !fleet_state.has_history(id)
-                || has_its_place(host)
+            has_its_place(host)
                 || senders.any(|(at, sender)| *sender != Some(id) && has_its_place(*at))
         };
         // A sole voter goes by the other members.

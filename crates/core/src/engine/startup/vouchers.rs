@@ -97,10 +97,12 @@ impl Starter<'_> {
     }
 
     /// The other voters that may answer. If there is none, any member may know what they did.
+    ///
+    /// That includes one whose start this disk lacks, since it may have served for long. If it really
+    /// has not started, it says so, and its place then counts as vacant.
     pub(super) fn other_voters(&self) -> Group<'_> {
         let (held, twin) = (&self.node.durable, self.node.durable.idle_twin(self.node.member));
-        let voters = self
-            .group(|id, _| held.voters().contains(&id) && held.has_history(id) && twin != Some(id));
+        let voters = self.group(|id, _| held.voters().contains(&id) && twin != Some(id));
         if voters.is_empty() { self.group(|_, _| true) } else { voters }
     }
 

@@ -1,6 +1,6 @@
 //! A machine that boots takes a peer's word only if one of the two has since caught up with most voters.
 
-use meshrow_core::ids::SECOND;
+use meshrow_core::ids::{MemberId, SECOND};
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Delete, Upsert};
 use meshrow_sim::world::{Restore, Settings, World};
@@ -316,6 +316,40 @@ fn an_image_that_boots_with_the_fleet_has_the_last_writes_of_a_member_that_was_j
             world.just_until(|world| world.answers(4))?;
             assert!(!world.holders(7).contains(&4), "it shows a deleted row");
             Ok(())
+        });
+    }
+}
+
+/// Replaces the disk of n0, a voter, and stops as soon as n1 and n2 know of its successor's admission.
+fn admit_a_successor(world: &mut World) -> Outcome<MemberId> {
+    world.wipe(0);
+    world.boot(0);
+    let heir = world.disk(0).member;
+    world
+        .just_until(|world| (1..3).all(|it| world.disk(it).fleet_state.voters().contains(&heir)))?;
+    Ok(heir)
+}
+
+#[test]
+fn an_image_waits_for_a_voter_whose_start_neither_it_nor_its_peer_has_seen() {
+    play(3, |world| {
+        let heir = admit_a_successor(world)?;
+        world.just_until(|world| world.disk(0).fleet_state.has_started(heir))?;
+        assert!((1..3).all(|it| !world.disk(it).fleet_state.has_started(heir)));
+        boot_beside(world, 1, &[2], |_, _| {})
+    });
+}
+
+#[test]
+fn a_power_cut_before_a_voter_has_started_costs_no_operator_if_its_machine_returns() {
+    for its_fate in [World::reboot, World::wipe] {
+        play(3, |world| {
+            let heir = admit_a_successor(world)?;
+            assert!(!world.disk(0).fleet_state.has_started(heir));
+            world.hosts().for_each(|host| world.reboot(host));
+            its_fate(world, 0);
+            world.hosts().for_each(|host| world.boot(host));
+            world.until("answering", |world| world.hosts().all(|it| world.answers(it)))
         });
     }
 }

@@ -18,3 +18,11 @@ A donor of 0.5.0 still sends its log, which the joiner drops. The price is that 
 **What a joiner must get.** A tombstone has its key, and a row's versions keep an update that a later insert hides. The conflict rule needs both until they are pruned.
 
 **Tests.** `a_node_that_joins_just_after_a_delete_has_the_values_in_none_of_its_files` and the three after it, and `a_node_that_joins_after_a_write_and_before_the_first_seal_takes_a_snapshot` in the simulator. `backups_and_joiners_get_no_deleted_or_overwritten_values` waits for no seal.
+
+## It came back, at the first seal
+
+One of twenty joiners once had 886,640 remnants. The server guessed from a pull that its asker was empty, and could do so only before the first seal. After it, the joiner was to see the seal in a summary and not pull at all. A seal that fell between a summary and its pull passed both guards. The failed run fits that: its first seal came just as the first node joined. Its output lacked that node's log, so the simulator is the proof.
+
+The guess had a second hole. A joiner that first met a member with no rows replayed the founding from it, and then no longer looked empty.
+
+Now the asker says it. Until it has installed an image or started, a node that came empty marks its pulls, and no node that has rows answers them. `joiners.rs` in the simulator stages both cases. A joiner that is restarted between such a partial replay and its image still counts as having come with data.

@@ -329,10 +329,25 @@ pub struct Pull {
     /// Large transactions that are partly here, each with the fragments that it lacks.
     pub resume: Vec<(TxnId, Vec<Range<u32>>)>,
     pub budget_bytes: u32,
-    /// The answer will cross a full link, and is to take only the room that pushes leave. It must end
-    /// its frame, since `false` is left out.
-    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "if_present")]
+    /// It must end its frame, since the usual manner is left out.
+    #[serde(skip_serializing_if = "Manner::is_usual", deserialize_with = "if_present")]
+    pub manner: Manner,
+}
+
+/// How a pull is to be answered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manner {
+    /// The answer will cross a full link, and is to take only the room that pushes leave.
     pub yields: bool,
+    /// The asker came with an empty directory, and its first rows must come from a snapshot. A replay
+    /// would leave values in its files that were deleted before it came.
+    pub without_rows: bool,
+}
+
+impl Manner {
+    fn is_usual(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// One part of the answer to a pull. A long answer comes in many, so that its receiver can tell a

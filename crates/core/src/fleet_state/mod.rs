@@ -225,6 +225,11 @@ impl FleetState {
         self.fleet == FleetId::default()
     }
 
+    /// Whether any origin that is not closed has written a row.
+    pub fn has_had_rows(&self) -> bool {
+        self.origins.values().any(Origin::has_rows)
+    }
+
     /// The latest time of any transaction applied.
     pub fn clock(&self) -> Micros {
         self.clock

@@ -58,7 +58,8 @@ pub struct Site {
     pub neighbours: Vec<Address>,
     /// A member on the other side of a fork, if an operator has ordered this node over to that side.
     pub gives_way_to: Option<MemberId>,
-    /// It is empty, and asks to be admitted. A node that rebuilds its files asks only afterwards.
+    /// It came empty, has no image yet, and asks to be admitted. A node that rebuilds its files asks
+    /// only afterwards.
     pub is_joining: bool,
 }
 

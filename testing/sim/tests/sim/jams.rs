@@ -72,7 +72,7 @@ fn holds_all(world: &World, writes: [HlcTimestamp; 2]) -> bool {
     world.hosts().all(|host| writes.iter().all(|write| world.disk(host).fleet_state.holds(*write)))
 }
 
-fn snapshots(world: &World) -> u64 {
+pub fn snapshots(world: &World) -> u64 {
     let installs = ["changes", "merged with own changes", "taken whole"];
     installs.iter().filter_map(|it| world.counts.get(format!("snapshot: {it}").as_str())).sum()
 }
@@ -384,19 +384,4 @@ fn an_empty_node_that_needs_a_snapshot_pulls_nothing_for_the_pushes_that_reach_i
         }
         Ok(())
     });
-}
-
-#[test]
-fn a_node_that_joins_after_a_write_and_before_the_first_seal_takes_a_snapshot() {
-    for seed in 0..8 {
-        let world = &mut World::new(seed, Settings::default(), vec![&meshrow_geo::regions()[0]]);
-        world.just_until(|world| !world.disk(0).fleet_state.is_empty()).unwrap();
-        world.run(100 * MILLI).unwrap();
-        world.commit(0, Upsert(1, 1)).unwrap();
-        assert_eq!(world.disk(0).fleet_state.prune_point(), 0);
-        let joiner = world.add_host();
-        world.start(joiner).unwrap();
-        assert_eq!(snapshots(world), 1, "seed {seed}");
-        world.settle().unwrap();
-    }
 }

@@ -14,6 +14,7 @@ mod histories;
 mod holders;
 mod installs;
 mod jams;
+mod joiners;
 mod large_decrees;
 mod late_writes;
 mod latecomers;

@@ -54,6 +54,8 @@ pub struct Startup {
     is_member: bool,
     /// Whether the directory held a fleet's data when this run began.
     pub came_with_data: bool,
+    /// It came with data, or has installed a snapshot since.
+    pub may_replay_rows: bool,
     /// The member that this directory was, if it has had to join anew.
     pub former_member: Option<MemberId>,
     /// Whether it answers although no peer has been heard since it started.
@@ -105,6 +107,7 @@ impl Startup {
             tenants: Tenants::new(),
             is_member,
             came_with_data,
+            may_replay_rows: came_with_data,
             former_member: boot.former_member,
             alone: false,
             gate: Some(
@@ -122,6 +125,15 @@ impl Startup {
     /// The members that have lately answered it, while it has yet to write its start.
     pub fn answering(&self) -> Vec<Address> {
         self.gate.iter().flat_map(Gate::answering).collect()
+    }
+
+    /// Whether it came empty, and any rows that the fleet has by now must come from a snapshot. It may
+    /// have replayed the fleet's first transactions, from a peer that had no rows yet.
+    pub fn is_bare(&self, node: &Node) -> bool {
+        node.durable.is_empty()
+            || !self.may_replay_rows
+                && self.gate.is_some()
+                && !node.durable.has_started(node.member)
     }
 
     /// Whether its member had run before this start.

@@ -17,7 +17,7 @@ use crate::engine::{Lane, MAX_PUSHED_TXN_BYTES, Want};
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::txn::Fragment;
-use crate::wire::{Message, Pull, Pulled, Rest, Standing, VersionVector};
+use crate::wire::{Manner, Message, Pull, Pulled, Rest, Standing, VersionVector};
 
 /// What a summary shows may still be on its way by push for this long.
 const SUMMARY_GRACE: Micros = 250 * MILLI;
@@ -53,6 +53,8 @@ pub struct Surroundings<'a> {
     pub may_save_time: bool,
     /// Whether a snapshot could be of a donor's changes alone.
     pub takes_changes: bool,
+    /// Whether the node may replay no rows: see [`Manner::without_rows`].
+    pub is_bare: bool,
 }
 
 #[derive(Debug)]
@@ -605,7 +607,8 @@ impl AntiEntropy {
         let is_far_off =
             |it: &Want| self.fetchers.is_behind_full_link(now, around.inbox.admitted(), it.origin);
         let yields = !self.home.contains(&peer) && wants.iter().any(is_far_off);
-        let pull = Pull { request, wants, resume, budget_bytes, yields };
+        let manner = Manner { yields, without_rows: around.is_bare };
+        let pull = Pull { request, wants, resume, budget_bytes, manner };
         out.send_on(Lane::Datagram, peer, Message::Pull(pull));
         request
     }

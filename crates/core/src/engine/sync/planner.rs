@@ -397,6 +397,7 @@ mod tests {
             expelled: false,
             may_save_time: true,
             takes_changes: true,
+            is_bare: false,
         };
         let turns_at = |overrun_until, served_at| {
             let mut planner = Planner { overrun_until, ..Planner::default() };

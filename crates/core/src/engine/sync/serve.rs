@@ -76,7 +76,7 @@ impl Server {
         if wants.is_empty() {
             return self.pass_on(now, from, pull, inbox, out);
         }
-        if would_replay_all_rows(&wants, held) {
+        if pull.manner.without_rows && held.has_had_rows() {
             return answer(from, &pull, Vec::new(), Rest::Gone, out);
         }
         if self.gone.len() > held.origins().len() {
@@ -187,16 +187,6 @@ impl Server {
     }
 }
 
-/// Whether an empty node asks for the history of a fleet that has written rows. It is to take a
-/// snapshot, as it would after the first seal, since a replay leaves deleted values in its file.
-fn would_replay_all_rows(wants: &[Want], held: &FleetState) -> bool {
-    let founder = || held.origins().iter().min_by_key(|(_, it)| it.started).map(|(id, _)| *id);
-    held.prune_point() == 0
-        && wants.iter().any(|want| want.after == 0)
-        && held.origins().values().any(|it| it.wrote.time > 0)
-        && founder().is_some_and(|id| wants.iter().any(|it| (it.origin, it.after) == (id, 0)))
-}
-
 /// The first fragments, up to the pull's budget, and whether any are left out.
 fn within_budget(pull: &Pull, mut all: impl Iterator<Item = Fragment>) -> (Vec<Fragment>, bool) {
     let (mut fragments, mut bytes) = (Vec::new(), 0);
@@ -222,7 +212,7 @@ fn lacked_fragments(txn: &Txn, listed: Option<&Vec<Range<u32>>>) -> impl Iterato
 fn answer(to: Address, pull: &Pull, fragments: Vec<Fragment>, rest: Rest, out: &mut Outbox) {
     let bytes: usize = fragments.iter().map(|fragment| fragment.data.len()).sum();
     // Over a full link, short parts show the asker that the answer is still coming.
-    let part_room = if pull.yields { YIELDING_PART_BYTES } else { FRAGMENT_BYTES };
+    let part_room = if pull.manner.yields { YIELDING_PART_BYTES } else { FRAGMENT_BYTES };
     // An answer of one part needs no order, and a stream would stall on a lossy link.
     let lane = if bytes > part_room { Lane::Bulk } else { Lane::Datagram };
     let (request, is_long) = (pull.request, bytes > MAX_ARREARS_BYTES);

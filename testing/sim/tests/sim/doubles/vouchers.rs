@@ -355,6 +355,25 @@ fn a_retired_image_steps_down_in_time_though_only_one_member_is_left() {
     });
 }
 
+/// Each silent member that it asks for a second opinion takes 2 s. It must not go through all of those
+/// again once its donor's word may count alone.
+#[test]
+fn a_retired_image_steps_down_in_time_though_all_members_but_one_are_cut_off() {
+    play(20, |world| {
+        let image = world.destroy(19).unwrap();
+        world.must_retire(0, image.member)?;
+        world.prune(0)?;
+        let cut = world.isolate(&Vec::from_iter(1..19));
+        world.restore(19, image, Restore::Undetected);
+        world.boot(19);
+        let booted = world.now();
+        world.just_until(|world| world.state(19) == Some(State::Expelled))?;
+        assert!(world.now() < booted + 12 * SECOND);
+        world.network.heal(cut);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_booted_node_waits_for_most_voters_only_until_their_disks_are_known_to_be_lost() {
     play(7, |world| {

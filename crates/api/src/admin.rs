@@ -157,6 +157,8 @@ pub struct Following {
     pub bytes_in: u64,
     /// How often it has compared all of its rows with an upstream's.
     pub comparisons: u64,
+    /// The tables that those have had to read whole.
+    pub tables_compared: u64,
     /// How often it has gone back to rows that lack a write which it had shown.
     pub setbacks: u64,
 }

@@ -66,14 +66,19 @@ impl LagMeter {
         fleet_state: &FleetState,
     ) {
         self.roll(clock.time(steady), fleet_state);
-        for txn in txns.iter().filter(|txn| (self.counts)(txn) && txn.id().origin != own) {
+        let counts = self.counts;
+        for txn in txns.iter().filter(|txn| counts(txn) && txn.id().origin != own) {
             let Some(lag) = clock.age(txn.stamp().time, steady) else { continue };
-            self.histogram.observe(lag as f64 / SECOND as f64);
-            // It grows to fit any value that is a clock's.
-            let _ = self.open.record(lag / MILLI);
+            self.observe(lag);
             let (sum, count) = self.origins.entry(txn.id().origin).or_default();
             (*sum, *count) = (sum.saturating_add(lag), *count + 1);
         }
+    }
+
+    pub fn observe(&mut self, lag: Micros) {
+        self.histogram.observe(lag as f64 / SECOND as f64);
+        // It grows to fit any value that is a clock's.
+        let _ = self.open.record(lag / MILLI);
     }
 
     /// Closes the open window if its time is up.

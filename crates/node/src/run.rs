@@ -177,12 +177,15 @@ async fn follow<F: Future<Output = ()> + Send + 'static>(
     meshrow_store::set_direct_apply(config.direct_apply);
     let history = meshrow_history::Bounds { bytes: 0, ..config.history };
     let (upstreams, delay) = (settings.upstreams.len(), settings.delay);
+    let lag = Arc::new(follower::Lag::new(delay));
+    let meter = lag.clone();
     let (disk, following) = Following::start(
         directory,
         meshrow_disk::Options { history, ..Default::default() },
         Settings { upstreams, delay, trusts_disk: config.trust_disk },
+        Box::new(move |times| meter.record(times)),
     )?;
-    let follower = Arc::new(Follower::new(following, settings)?);
+    let follower = Arc::new(Follower::new(following, settings, lag)?);
     // Whatever asks the engine is told that there is none.
     let (engine, _) = Link::channel();
     let node = Node::new(

@@ -114,6 +114,14 @@ impl FleetState {
         }
     }
 
+    /// The stamps' times of the writes that `advance` brings: the last of each origin.
+    pub fn new_writes(&self, advance: &Advance) -> impl Iterator<Item = Micros> {
+        advance.origins.iter().filter_map(|(id, [time, age, _])| {
+            let (wrote, known) = (time.wrapping_sub(*age), self.origins.get(id));
+            (wrote > known.map_or(0, |it| it.wrote.time)).then_some(wrote)
+        })
+    }
+
     /// Moves an outline on.
     pub fn advance(&mut self, advance: &Advance) {
         for &(id, [time, age, gap]) in &advance.origins {

@@ -18,8 +18,21 @@ pub struct Touched(BTreeMap<TableId, Keys>);
 
 impl Touched {
     pub fn add(&mut self, effects: &[u8]) -> Result<(), DecodeError> {
+        self.add_if(effects, |_| true)
+    }
+
+    /// `admits` is asked once for each row change, with its table. A table that it refuses is forgotten.
+    pub fn add_if(
+        &mut self,
+        effects: &[u8],
+        mut admits: impl FnMut(TableId) -> bool,
+    ) -> Result<(), DecodeError> {
         let mut effects = EffectReader::new(effects);
         while let Some(effect) = effects.read()? {
+            if !admits(effect.table) {
+                self.0.remove(&effect.table);
+                continue;
+            }
             let keys = self.0.entry(effect.table).or_default();
             match (keys.entry(effect.key.clone()).or_insert(Some(Vec::new())), effect.op) {
                 (Some(columns), Op::Update) => {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use super::clocks::Clocks;
-use super::wire::{Beat, Hello, Place};
+use super::wire::{Beat, Fitness, Hello, Place};
 use crate::fleet_state::{FleetState, Standing};
 use crate::ids::{MILLI, Micros, SECOND};
 
@@ -20,6 +20,11 @@ const STALE: Micros = 10 * SECOND;
 /// A beat that makes it less stale by less than this is dropped, so that a cut-off upstream lets the
 /// queue run empty.
 const LEAST_GAIN: Micros = 100 * MILLI;
+/// How long it stays with an upstream before it asks those that are listed earlier. Each return costs a
+/// comparison, so this doubles with each that follows the last within the second time.
+const STAY: (Micros, Micros) = (10 * SECOND, 3600 * SECOND);
+/// It returns only to an upstream that is fresher than this.
+const FRESH: Micros = 2 * SECOND;
 
 /// One comparison or stream. What it reports after a pause or a storage error is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,12 +48,14 @@ pub struct Terms {
     may_rewind: bool,
     wants_present: bool,
     max_stale: Option<Micros>,
+    since: Option<Place>,
 }
 
 impl Terms {
     pub fn hello(self, own: &FleetState, scope: super::Scope) -> Hello {
-        let Self { may_rewind, wants_present, max_stale } = self;
-        Hello { shown: own.reach().filter(|_| !may_rewind), scope, wants_present, max_stale }
+        let Self { may_rewind, wants_present, max_stale, since } = self;
+        let shown = own.reach().filter(|_| !may_rewind);
+        Hello { shown, scope, wants_present, max_stale, since }
     }
 
     /// Whether it takes the follower backwards, or else why the follower must not use it.
@@ -95,6 +102,8 @@ pub struct Follower<T> {
     failures: u32,
     /// Where the queue ends, or the copy if that is empty, and at which upstream.
     place: Option<(usize, Place)>,
+    /// The same, once that upstream can no longer stream from there.
+    lost_place: Option<Place>,
     queue: VecDeque<(Micros, Queued<T>)>,
     is_showing: bool,
     awaits_writer: bool,
@@ -104,6 +113,9 @@ pub struct Follower<T> {
     /// When it may next look for a fresher upstream, and how many it has yet to ask.
     look_at: Option<Micros>,
     looks_left: usize,
+    /// When it last left an upstream for one that is listed earlier, and how long it now stays.
+    returned: (Micros, Micros),
+    is_returning: bool,
     /// The copy has all that the fleet had acknowledged by the first time. So will it by the second, once the queue is shown.
     fresh_at: (Option<Micros>, Option<Micros>),
     /// It may not answer until it is as fresh as this.
@@ -122,6 +134,7 @@ impl<T> Follower<T> {
             retry_at: Micros::MAX,
             failures: 0,
             place: None,
+            lost_place: None,
             queue: VecDeque::new(),
             is_showing: false,
             awaits_writer: false,
@@ -130,6 +143,8 @@ impl<T> Follower<T> {
             clocks: Clocks::default(),
             look_at: None,
             looks_left: 0,
+            returned: (0, STAY.0),
+            is_returning: false,
             fresh_at: (None, None),
             must_reach: Some(Micros::MAX),
             rng: fastrand::Rng::with_seed(seed),
@@ -146,6 +161,19 @@ impl<T> Follower<T> {
         }
     }
 
+    /// The copy has just been opened, and is as it was when it had this [`place`](Self::place).
+    pub fn go_on_from(&mut self, (upstream, place): (usize, Place)) {
+        if upstream < self.upstreams && !self.is_paused {
+            (self.attempt.upstream, self.place) = (upstream, Some((upstream, place)));
+        }
+    }
+
+    /// Which commit of which upstream the copy is, if that is known.
+    pub fn place(&self) -> Option<(usize, Place)> {
+        let has_items = self.queue.iter().any(|it| matches!(it.1, Queued::Item(_)));
+        self.place.filter(|_| !has_items && !self.is_showing)
+    }
+
     /// Storage has failed.
     pub fn on_closed(&mut self) {
         self.start_over();
@@ -156,6 +184,7 @@ impl<T> Follower<T> {
         self.attempt.number += 1;
         self.queue.clear();
         (self.look_at, self.looks_left) = (None, 0);
+        (self.lost_place, self.is_returning) = (None, false);
         (self.place, self.failures, self.fresh_at.1) = (None, 0, self.fresh_at.0);
     }
 
@@ -174,7 +203,7 @@ impl<T> Follower<T> {
     pub fn rewind(&mut self) {
         self.start_over();
         self.fresh_at = (None, None);
-        self.terms = Terms { may_rewind: true, wants_present: true, max_stale: None };
+        self.terms = Terms { may_rewind: true, wants_present: true, ..Terms::default() };
     }
 
     pub fn is_paused(&self) -> bool {
@@ -207,6 +236,7 @@ impl<T> Follower<T> {
         }
         let max_stale = self.fresh_at.1.map_or(STALE, |at| now.saturating_sub(at) / 2);
         self.terms.max_stale = (self.looks_left > 0).then_some(max_stale);
+        self.terms.since = self.place.map(|it| it.1).or(self.lost_place);
         match self.place {
             Some((upstream, place))
                 if upstream == self.attempt.upstream || !is_idle && self.delay > 0 =>
@@ -233,11 +263,42 @@ impl<T> Follower<T> {
             && (self.delay == 0 || self.queue.is_empty())
     }
 
+    /// How long a stream is to run before each round of asking the upstreams that are listed earlier.
+    /// With a delay it never returns, since a comparison would wait for all that is queued.
+    pub fn stay(&mut self, now: Micros) -> Option<Micros> {
+        if now >= self.returned.0 + STAY.1 {
+            self.returned.1 = STAY.0;
+        }
+        let stay = self.returned.1;
+        (self.attempt.upstream > 0 && self.delay == 0).then(|| self.rng.u64(stay..2 * stay))
+    }
+
+    /// An earlier upstream has answered. Says whether the stream is to be dropped, with no ending.
+    ///
+    /// A follower that has none of its own, or that turns to a member, cannot close a cycle.
+    pub fn on_fitness(
+        &mut self,
+        (attempt, now): (Attempt, Micros),
+        (upstream, Fitness { is_member, stale }): (usize, Fitness),
+        is_followed: bool,
+    ) -> bool {
+        let returns = self.is_current(attempt)
+            && stale.is_some_and(|it| it < FRESH)
+            && (is_member || !is_followed);
+        if returns {
+            self.attempt = Attempt { number: attempt.number + 1, upstream };
+            self.returned = (now, (2 * self.returned.1).min(STAY.1 / 4));
+            self.is_returning = true;
+        }
+        returns
+    }
+
     /// `item` takes the copy to the moment at `place`, which was offered at that time.
     pub fn on_compared(&mut self, attempt: Attempt, offered_at: Micros, place: Place, item: T) {
         if self.is_current(attempt) {
             self.queue.push_back((offered_at + self.delay, Queued::Item(item)));
             (self.place, self.terms) = (Some((attempt.upstream, place)), Terms::default());
+            (self.lost_place, self.is_returning) = (None, false);
             if std::mem::take(&mut self.looks_left) > 0 {
                 self.look_at = None;
             }
@@ -275,7 +336,12 @@ impl<T> Follower<T> {
         if !self.is_current(attempt) {
             return;
         }
-        self.place.take_if(|it| ending == Ending::Gone && it.0 == attempt.upstream);
+        if let Some((left, _)) = self.place.filter(|_| std::mem::take(&mut self.is_returning)) {
+            self.attempt.upstream = left;
+            return;
+        }
+        let gone = self.place.take_if(|it| ending == Ending::Gone && it.0 == attempt.upstream);
+        self.lost_place = gone.map(|it| it.1).or(self.lost_place);
         self.failures += 1;
         let was_looking = self.looks_left > 0;
         if was_looking {

@@ -9,7 +9,8 @@
 //!    commit of the upstream's.
 //!
 //! Whatever breaks the stream leads back to step 1: a restart, a gap, a snapshot, a schema change or
-//! another upstream. No step uses history, so an absence of any length costs only what has changed.
+//! another upstream. No step needs history, so an absence of any length costs only what has changed.
+//! A member that still has the history in its log spares both sides the reading of most tables.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -34,8 +35,8 @@ pub use self::follower::{Attempt, Due, Ending, Follower, Step, Terms};
 pub use self::ring::{Cursor, Gone, Ring};
 pub use self::tree::{Row, Shape, Table, Tree};
 pub use self::wire::{
-    Answer, Ask, Batch, Beat, Frame, Frames, Hello, Malformed, Offer, Place, Request, Scope,
-    decode, encode,
+    Answer, Ask, Batch, Beat, Fitness, Frame, Frames, Hello, Malformed, MembersChange, Offer,
+    Place, Request, Scope, decode, encode,
 };
 
 /// A batch has about this many bytes of rows at most. Followers get a larger change by comparing.

@@ -1,10 +1,10 @@
 //! An upstream's latest batches. All streams read the same ones, and it keeps nothing for any of them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 
-use super::wire::{Batch, Beat, Pieces, Place};
+use super::wire::{Batch, Beat, MembersChange, Pieces, Place};
 use crate::ids::Micros;
 use crate::rows::TableId;
 
@@ -26,8 +26,17 @@ pub struct Ring {
     beats: u64,
     /// The commit at this place had all that the fleet had acknowledged by this time.
     fresh: (u64, Option<Micros>),
-    /// How often the members table has changed, and its rows.
-    members: (u64, Bytes),
+    members: Members,
+}
+
+#[derive(Default)]
+struct Members {
+    /// How often the table has changed.
+    version: u64,
+    rows: BTreeSet<Bytes>,
+    /// Encoded changes: from the version before, and from any.
+    latest: Bytes,
+    whole: Bytes,
 }
 
 /// How far one stream has read.
@@ -80,9 +89,13 @@ impl Ring {
         self.fresh = (self.end().map_or(0, |end| end.at), fresh_at);
     }
 
-    pub fn set_members(&mut self, rows: Bytes) {
-        if rows != self.members.1 {
-            self.members = (self.members.0 + 1, rows);
+    pub fn set_members(&mut self, rows: BTreeSet<Bytes>) {
+        if rows != self.members.rows {
+            let [latest, whole] = [Some(&self.members.rows), None].map(|old| {
+                let change = postcard::to_stdvec(&MembersChange::between(old, &rows));
+                change.expect("rows always encode").into()
+            });
+            self.members = Members { version: self.members.version + 1, rows, latest, whole };
         }
     }
 
@@ -101,8 +114,11 @@ impl Ring {
             // It relates the two clocks, so no backlog may stand before it.
             out.put_beat(Beat { sent_at: now, stale: None });
         }
-        if std::mem::replace(&mut cursor.members, self.members.0) != self.members.0 {
-            out.put_members(&self.members.1);
+        let Members { version, latest, whole, .. } = &self.members;
+        match std::mem::replace(&mut cursor.members, *version) {
+            had if had == *version => {}
+            had @ 1.. if had + 1 == *version => out.put_members(latest),
+            _ => out.put_members(whole),
         }
         // Nearly every stream lacks only the last few.
         let lacking = self.batches.iter().rev().take(8).position(|it| it.to <= cursor.place.at);

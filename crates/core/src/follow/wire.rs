@@ -6,7 +6,7 @@
 //! - 0, a batch: its end, in LEB128. Then its sections, each a table's id, a length and row effects.
 //!   Then a zero, and an [`Advance`] in postcard.
 //! - 1, a [`Beat`] in postcard.
-//! - 2, the rows of the members table, in whatever form the hosts agree on.
+//! - 2, a [`MembersChange`] in postcard.
 
 use std::collections::BTreeSet;
 
@@ -81,6 +81,8 @@ pub enum Request {
     Ask { moment: u64, table: TableId, ask: Ask },
     /// The reply is a stream of what came after `place`. `scope` is that of the offer.
     Stream { place: Place, scope: Scope },
+    /// The reply is a [`Fitness`].
+    Probe,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -92,6 +94,16 @@ pub struct Hello {
     pub wants_present: bool,
     /// An upstream that is staler refuses.
     pub max_stale: Option<Micros>,
+    /// The commit that the copy is, of this upstream or of another.
+    pub since: Option<Place>,
+}
+
+/// What a follower must know before it returns to an upstream.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fitness {
+    pub is_member: bool,
+    /// `None` also for a follower that has no stream.
+    pub stale: Option<Micros>,
 }
 
 /// A frozen moment.
@@ -104,6 +116,9 @@ pub struct Offer {
     pub scope: Scope,
     /// The schema within that scope, in whatever form the hosts agree on.
     pub catalog: Bytes,
+    /// The tables whose changes [`since`](Hello::since) are known, each with effects as in a [`Batch`].
+    /// They need no comparison, unless they have been altered.
+    pub patches: Vec<(TableId, Bytes)>,
 }
 
 /// A question about a [`Tree`](super::Tree). Nodes are numbered within their level, and given in order.
@@ -203,11 +218,37 @@ pub struct Beat {
     pub stale: Option<Micros>,
 }
 
+/// A change to the members table. Each row is in whatever form the hosts agree on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MembersChange {
+    /// `None` for all.
+    removed: Option<Vec<Bytes>>,
+    added: Vec<Bytes>,
+}
+
+impl MembersChange {
+    pub fn between(old: Option<&BTreeSet<Bytes>>, new: &BTreeSet<Bytes>) -> Self {
+        let is_new = |row: &&Bytes| old.is_none_or(|old| !old.contains(*row));
+        Self {
+            removed: old.map(|old| old.difference(new).cloned().collect()),
+            added: new.iter().filter(is_new).cloned().collect(),
+        }
+    }
+
+    pub fn apply(self, rows: &mut BTreeSet<Bytes>) {
+        match self.removed {
+            Some(removed) => removed.iter().for_each(|row| _ = rows.remove(row)),
+            None => rows.clear(),
+        }
+        rows.extend(self.added);
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Frame {
     Batch(Batch),
     Beat(Beat),
-    Members(Bytes),
+    Members(MembersChange),
 }
 
 /// Bytes to send. Short runs are copied together, and long ones are shared among streams.
@@ -242,9 +283,9 @@ impl Pieces {
         self.open.extend(body);
     }
 
-    pub fn put_members(&mut self, rows: &Bytes) {
-        self.begin(MEMBERS, rows.len());
-        self.add(rows, 0..rows.len());
+    pub fn put_members(&mut self, change: &Bytes) {
+        self.begin(MEMBERS, change.len());
+        self.add(change, 0..change.len());
     }
 
     pub fn finish(mut self) -> Vec<Bytes> {
@@ -283,7 +324,7 @@ impl Frames {
                 Frame::Batch(Batch::from_body(to, body.slice_ref(rest))?)
             }
             BEAT => Frame::Beat(postcard::from_bytes(&body).map_err(|_| Malformed)?),
-            MEMBERS => Frame::Members(body),
+            MEMBERS => Frame::Members(postcard::from_bytes(&body).map_err(|_| Malformed)?),
             _ => return Err(Malformed),
         }))
     }

@@ -1,5 +1,6 @@
 //! A private copy of a follower's file, in which it makes the changes that a comparison finds.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::thread;
 
@@ -23,6 +24,10 @@ pub struct Draft {
     pub(super) scope: Scope,
     /// All that has changed since, while that could be one batch.
     changes: Option<Changes>,
+    /// How many tables it has compared, for want of a patch.
+    pub tables_read: u64,
+    /// It is still the copy that it began as.
+    is_untouched: bool,
     /// Present if it began empty: the database under it, and the folder of that.
     pub(super) blank: Option<(Database, tempfile::TempDir)>,
 }
@@ -35,7 +40,15 @@ struct Changes {
 
 impl Draft {
     pub(super) fn new(db: Database, base: (Count, FleetState, Scope), scope: Scope) -> Self {
-        Self { db, base, scope, changes: Some(Changes::default()), blank: None }
+        Self {
+            db,
+            base,
+            scope,
+            changes: Some(Changes::default()),
+            tables_read: 0,
+            is_untouched: true,
+            blank: None,
+        }
     }
 
     /// A draft with no byte of the follower's file.
@@ -47,7 +60,15 @@ impl Draft {
         let folder = crate::directory::folder_in(&scratch)?;
         let mut empty = Database::open(&folder.path().join("blank.db"))?;
         let db = Database::fork(empty.still(&scratch)?.finish()?, &scratch)?;
-        Ok(Self { db, base, scope, changes: None, blank: Some((empty, folder)) })
+        Ok(Self {
+            db,
+            base,
+            scope,
+            changes: None,
+            tables_read: 0,
+            is_untouched: false,
+            blank: Some((empty, folder)),
+        })
     }
 
     /// Gives it the schema and the rows of the moment that `ask` answers for. This blocks. After an
@@ -55,8 +76,13 @@ impl Draft {
     pub fn compare(
         &mut self,
         catalog: &Catalog,
+        patches: Vec<(TableId, Bytes)>,
         ask: &(dyn Fn(TableId, Ask) -> Result<Answer> + Sync),
     ) -> Result<()> {
+        let (is_untouched, mut patches) =
+            (std::mem::take(&mut self.is_untouched), HashMap::<_, _>::from_iter(patches));
+        let old = self.db.catalog();
+        patches.retain(|id, _| is_untouched && old.table_by_id(*id) == catalog.table_by_id(*id));
         if **self.db.catalog() != *catalog {
             // New indexes are quicker to build once the rows are there.
             let indexes = kept_indexes(self.db.catalog(), catalog);
@@ -66,6 +92,13 @@ impl Draft {
         for table in &catalog.tables {
             let changes = &mut self.changes;
             let mut draft = TableDraft { rows: KeyedTable::new(&mut self.db, table), changes };
+            if let Some(effects) = patches.remove(&table.id) {
+                if !effects.is_empty() {
+                    follow::Draft::write(&mut draft, effects.into())?;
+                }
+                continue;
+            }
+            self.tables_read += 1;
             // Both sides read their tables at the same time.
             let (tree, top) = thread::scope(|scope| {
                 let builder = thread::Builder::new().name("compare".into()).stack_size(STACK_BYTES);

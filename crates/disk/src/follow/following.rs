@@ -5,7 +5,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::follow::{Batch, Due, Follower, MAX_BATCH_BYTES, Scope};
+use meshrow_core::follow::{Batch, Due, Follower, MAX_BATCH_BYTES, Place, Scope};
 use meshrow_core::ids::{MemberId, Micros};
 use meshrow_store::budget::STACK_BYTES;
 use meshrow_store::{Admission, Alarm, Database, Readers, Schema};
@@ -57,10 +57,13 @@ pub struct Condition {
 #[derive(Clone)]
 pub struct Following(Arc<Inner>);
 
+type OnWrites = Box<dyn Fn(&[Micros]) + Send + Sync>;
+
 struct Inner {
     dir: Directory,
     shared: Arc<Shared>,
     settings: Settings,
+    on_writes: OnWrites,
     hub: Arc<Hub>,
     /// Present while the directory is open. Lock it before `follower`.
     replica: Mutex<Option<Replica>>,
@@ -72,11 +75,13 @@ struct Inner {
 }
 
 impl Following {
-    /// Like [`Disk::start`]. The disk takes no writes.
+    /// Like [`Disk::start`]. The disk takes no writes. `on_writes` gets the times of stamps that
+    /// it has just shown: the last of each origin in each batch.
     pub fn start(
         dir: Directory,
         options: Options,
         settings: Settings,
+        on_writes: OnWrites,
     ) -> Result<(Disk, Self), Error> {
         recovery::check_usable(&dir)?;
         let shared = Arc::new(Shared::new(dir.db_path(), options, Box::new(drop)));
@@ -87,6 +92,7 @@ impl Following {
             dir,
             shared: shared.clone(),
             settings,
+            on_writes,
             hub: Hub::new(),
             replica: Mutex::default(),
             follower: Mutex::new(follower),
@@ -186,6 +192,12 @@ impl Following {
 }
 
 impl Inner {
+    fn follower_opened(&self, is_latest: bool, place: Option<(usize, Place)>) {
+        let mut follower = self.follower.lock();
+        follower.on_opened(now(), is_latest);
+        place.into_iter().for_each(|it| follower.go_on_from(it));
+    }
+
     fn with_replica<T>(
         &self,
         act: impl FnOnce(&mut Replica) -> Result<T, Error>,
@@ -235,10 +247,13 @@ impl<'a> Writer<'a> {
                 .unwrap_or_else(|_| Err(Error::Storage("the writer met a bug".into())));
             self.trim.take().map(JoinHandle::join);
             let closing = replica.lock().take();
+            let place = follower.lock().place();
             follower.lock().on_closed();
             hub.change(|ring| ring.cut(None));
             changes.send_replace(());
-            let Err(mut error) = outcome else { return closing.map_or(Ok(()), Replica::close) };
+            let Err(mut error) = outcome else {
+                return closing.map_or(Ok(()), |it| it.close(dir, place));
+            };
             shared.shown.begin_recovery();
             let is_damaged = matches!(error, Error::Damaged(_));
             if is_damaged {
@@ -283,8 +298,9 @@ impl<'a> Writer<'a> {
         replica.db.report_to(shared.feed.clone());
         shared.shown.set(&replica.outline);
         self.begin_epoch(&replica)?;
+        let place = replica.take_place(dir)?;
         let setbacks = self.inner.replica.lock().insert(replica).setbacks;
-        follower.lock().on_opened(now(), self.may_answer);
+        self.inner.follower_opened(self.may_answer, place);
         *self.inner.hub.fresh_at.lock() = follower.lock().fresh_at();
         changes.send_replace(());
         condition.send_modify(|it| {
@@ -298,12 +314,14 @@ impl<'a> Writer<'a> {
     fn begin_epoch(&self, replica: &Replica) -> Result<(), Error> {
         self.inner.shared.advance(|committed| committed.clone_from(&replica.outline));
         let schema = Schema::new(meshrow_schema::Catalog::clone(replica.db.catalog()));
-        self.inner.hub.begin_epoch(replica.changes, schema, replica.scope.clone())
+        self.inner.hub.begin_epoch(replica.changes, schema, replica.scope.clone()).map(drop)
     }
 
     fn work(&mut self) -> Result<(), Error> {
         let inner = self.inner;
-        while !inner.shared.is_stopping() {
+        // What has come is shown before a stop, so that the next start can go on from its end.
+        let is_due = || inner.follower.lock().next_due().is_some_and(|at| at <= now());
+        while !inner.shared.is_stopping() || is_due() {
             let is_awaited = inner.with_replica(|replica| {
                 let mut bytes = Some(0);
                 let fits = |item: &Item| {
@@ -320,7 +338,7 @@ impl<'a> Writer<'a> {
             let mut follower = inner.follower.lock();
             let due = follower.next_due().map(|at| Duration::from_micros(at.saturating_sub(now())));
             let until = due.map_or(chore, |wait| chore.min(Instant::now() + wait));
-            if due != Some(Duration::ZERO) {
+            if due != Some(Duration::ZERO) && !inner.shared.is_stopping() {
                 inner.wake.wait_until(&mut follower, until);
             }
         }
@@ -370,7 +388,14 @@ impl<'a> Writer<'a> {
             replica.db.commit()?;
             shared.stats.lock().rows_applied += rows;
         }
-        shared.advance(|committed| advances.iter().for_each(|it| committed.advance(it)));
+        let mut written = Vec::new();
+        shared.advance(|committed| {
+            for advance in &advances {
+                written.extend(committed.new_writes(advance));
+                committed.advance(advance);
+            }
+        });
+        (self.inner.on_writes)(&written);
         hub.change(|ring| {
             for (to, mut batch) in (before + 1..).zip(batches) {
                 batch.to = to;

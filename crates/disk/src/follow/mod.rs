@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `upstream`, `moment` | What followers ask a node for |
+//! | `upstream`, `moment`, `patches` | What followers ask a node for |
 //! | `tail` | The thread that turns a member's commits into batches |
 //! | `following` | A follower's handle, and its writer's thread |
 //! | `replica`, `mark` | Its files |
@@ -13,6 +13,7 @@ mod draft;
 mod following;
 mod mark;
 mod moment;
+mod patches;
 mod replica;
 mod tail;
 mod upstream;

@@ -10,6 +10,7 @@ use meshrow_store::{KeyedTable, PageSnapshot, Schema, budget};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
+use super::patches::{Past, Patches};
 use crate::Error;
 
 /// What it remembers of its answers takes one part in this many of the memory budget.
@@ -25,6 +26,8 @@ pub struct Moment {
     scratch: PathBuf,
     answers: Answers,
     idle: Mutex<Vec<Connection>>,
+    /// A follower's moments have none.
+    pub(super) past: Option<Past>,
     /// Keeps a member making batches.
     _interest: Arc<()>,
 }
@@ -48,6 +51,7 @@ impl Moment {
             scratch,
             answers,
             idle,
+            past: None,
             _interest: interest,
         })
     }
@@ -62,15 +66,32 @@ impl Moment {
         self.read(table, |table| self.answers.answer(table, tree, ask))
     }
 
+    /// The changes since that place, to the tables for which it knows them. This blocks.
+    pub fn patches(&self, since: Place) -> Patches {
+        let Some(past) = &self.past else { return Vec::new() };
+        let make = |conn: &_| past.patches((since, self.place.at), (conn, self.schema.catalog()));
+        self.with_connection(make).unwrap_or_else(|error| {
+            tracing::debug!("a follower must compare all its tables: {error}");
+            Vec::new()
+        })
+    }
+
     fn read<T>(
         &self,
         table: &Table,
         read: impl FnOnce(&mut KeyedTable<&Connection>) -> meshrow_store::Result<T>,
     ) -> meshrow_store::Result<T> {
+        self.with_connection(|conn| read(&mut KeyedTable::new(conn, table)))
+    }
+
+    fn with_connection<T, E: From<meshrow_store::Error>>(
+        &self,
+        read: impl FnOnce(&Connection) -> Result<T, E>,
+    ) -> Result<T, E> {
         let idle = self.idle.lock().pop();
         let conn =
             idle.map_or_else(|| meshrow_store::fork(self.pages.clone(), &self.scratch), Ok)?;
-        let outcome = read(&mut KeyedTable::new(&conn, table));
+        let outcome = read(&conn);
         self.idle.lock().push(conn);
         outcome
     }

@@ -7,16 +7,19 @@
 use std::time::{Duration, Instant};
 
 use meshrow_core::fleet_state::{Advance, FleetState};
-use meshrow_core::follow::{self, Batch, Scope};
+use meshrow_core::follow::{self, Batch, Place, Scope};
 use meshrow_core::ids::{OriginId, TxnId};
 use meshrow_log::{Log, Position};
 use meshrow_store::Database;
 use serde::{Deserialize, Serialize};
 
 use super::mark::Count;
+use crate::directory::if_there;
 use crate::{Directory, Error, random_id};
 
 const SAVED: &str = "following";
+/// A file that a clean stop leaves, with the copy's count and its place at an upstream.
+const PLACE: &str = "place";
 /// The outline is saved after this much log or time.
 const SAVE_AFTER: (u64, Duration) = (8 << 20, Duration::from_secs(10));
 
@@ -203,12 +206,32 @@ impl Replica {
         Ok(self.db.cut_wal().map(drop)?)
     }
 
-    pub fn close(mut self) -> Result<(), Error> {
+    /// The place with which it was closed, if it is still that copy. A pause may come next, so this works once.
+    pub fn take_place(&self, dir: &Directory) -> Result<Option<(usize, Place)>, Error> {
+        let path = dir.path().join(PLACE);
+        let Ok(bytes) = std::fs::read(&path) else { return Ok(None) };
+        if_there(std::fs::remove_file(path))?;
+        meshrow_log::sync_dir(dir.path())?;
+        let sound = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
+        let left = sound.and_then(|(body, _)| follow::decode::<(Count, _)>(body).ok());
+        Ok(left.filter(|(count, _)| *count == self.count()).map(|(_, place)| place))
+    }
+
+    pub fn close(mut self, dir: &Directory, place: Option<(usize, Place)>) -> Result<(), Error> {
         if self.log.end() != self.saved.0 {
             self.save()?;
         }
+        if let Some(place) = place {
+            let body = follow::encode(&(self.count(), place));
+            // Without it, the next start compares.
+            let _ = std::fs::write(dir.path().join(PLACE), [&body[..], &checksum(&body)].concat());
+        }
         Ok(self.db.close()?)
     }
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    crc32fast::hash(bytes).to_le_bytes()
 }
 
 fn put(db: &mut Database, saved: &Saved) -> Result<(), Error> {

@@ -3,7 +3,7 @@
 //! Each round opens a read between two commits. That says how much of the log it has applied, the
 //! log says which rows those transactions touched, and the same read gives their values.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -16,11 +16,12 @@ use meshrow_core::txn::Txn;
 use meshrow_log::{Position, Reader};
 use meshrow_schema::Catalog;
 use meshrow_store::budget::STACK_BYTES;
-use meshrow_store::{Commit, KeyedTable, Readers, Schema, read_meta};
+use meshrow_store::{Commit, Follower, KeyedTable, Readers, Schema, read_meta};
 use parking_lot::{Condvar, Mutex};
 use rusqlite::Connection;
 
 use super::moment::Moment;
+use super::patches::Past;
 use super::upstream::{BEAT, Hub};
 use crate::large::Link;
 use crate::threads::shared::Shared;
@@ -36,12 +37,16 @@ const MOST_EFFECT_BYTES: usize = MAX_BATCH_BYTES / 2;
 const GAP_FOR_STREAM: Duration = Duration::from_micros(4);
 /// How often a moment is frozen again because its epoch has ended.
 const TRIES: usize = 3;
+/// A follower's place may lie this many batches back, and still spare it the reading of tables.
+const PLACES_KEPT: usize = 1 << 16;
 
 pub(super) struct Tail {
     shared: Arc<Shared>,
     hub: Arc<Hub>,
     rounds: Mutex<Rounds>,
     answered: Condvar,
+    /// The ring's latest ends, since the first of which rows have changed only by the log's transactions.
+    places: Mutex<VecDeque<Place>>,
     /// Each moment has a clone.
     interest: Arc<()>,
 }
@@ -63,8 +68,8 @@ struct Reached {
 
 impl Tail {
     pub fn new(shared: Arc<Shared>, hub: Arc<Hub>) -> Arc<Self> {
-        let (rounds, answered, interest) = Default::default();
-        Arc::new(Self { shared, hub, rounds, answered, interest })
+        let (rounds, answered, places, interest) = Default::default();
+        Arc::new(Self { shared, hub, rounds, answered, places, interest })
     }
 
     pub fn freeze(self: &Arc<Self>) -> Result<Moment, Error> {
@@ -72,12 +77,18 @@ impl Tail {
         for _ in 0..TRIES {
             let Status::Running(origin) = self.shared.queue.lock().status else { break };
             let Some(Place { epoch, .. }) = self.await_round()? else { continue };
+            let log = self.shared.log.lock().clone();
             let frozen = snapshot::Moment::through(&Link::new(&self.shared, origin))?;
             // So no commit before the moment has changed more than its batch says.
             if self.await_round()?.is_some_and(|end| end.epoch == epoch) {
                 let place = Place { epoch, at: frozen.position };
                 let state = (place, frozen.fleet_state.outline(), Scope::All);
-                return Moment::new((frozen.pages, self.shared.scratch()), state, interest);
+                let mut moment =
+                    Moment::new((frozen.pages, self.shared.scratch()), state, interest)?;
+                let places = Vec::from_iter(self.places.lock().iter().copied());
+                let log = log.filter(|_| places.iter().any(|it| it.epoch == epoch));
+                moment.past = log.map(|log| Past::new(log, places));
+                return Ok(moment);
             }
         }
         Err(Error::Storage("its tables are being replaced".into()))
@@ -106,8 +117,9 @@ impl Tail {
     fn run(&self) {
         let mut used_at = Instant::now();
         let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            let mut feed = self.shared.feed.follow();
             while self.is_wanted(&mut used_at) {
-                self.run_epoch(&mut used_at)?;
+                self.run_epoch(&mut feed, &mut used_at)?;
             }
             Ok::<_, Error>(())
         }));
@@ -116,6 +128,7 @@ impl Tail {
         }
         let mut rounds = self.rounds.lock();
         self.hub.change(|ring| ring.cut(None));
+        self.places.lock().clear();
         rounds.is_running = false;
         self.answered.notify_all();
     }
@@ -127,13 +140,30 @@ impl Tail {
         used_at.elapsed() < LINGER && self.shared.log.lock().is_some()
     }
 
+    fn reach(&self, place: Place) {
+        let mut places = self.places.lock();
+        if places.len() == PLACES_KEPT {
+            places.pop_front();
+        }
+        places.push_back(place);
+    }
+
+    /// Says whether the log tells of all that these commits did to rows.
+    fn note(&self, commits: &[Arc<Commit>]) -> bool {
+        let is_logged = !commits.iter().any(|it| it.anything);
+        if !is_logged {
+            self.places.lock().clear();
+        }
+        is_logged
+    }
+
     /// Ends at a commit that no batch can describe.
-    fn run_epoch(&self, used_at: &mut Instant) -> Result<(), Error> {
-        let (mut feed, asked) = (self.shared.feed.follow(), self.rounds.lock().asked);
+    fn run_epoch(&self, feed: &mut Follower, used_at: &mut Instant) -> Result<(), Error> {
+        let asked = self.rounds.lock().asked;
         let closed = || Error::Storage("the data directory is not open".into());
         let log = self.shared.log.lock().clone().ok_or_else(closed)?;
         let conn = Readers::open(&self.shared.db_path).connect()?;
-        feed.between_commits(|| begin(&conn).map(drop))?;
+        self.note(&feed.between_commits(|| begin(&conn).map(drop))?);
         let Bookmarks { applied, saved } =
             Bookmarks::from_meta(|key| read_meta(&conn, key))?.ok_or_else(closed)?;
         let schema = Schema::new(catalog(&conn)?);
@@ -141,7 +171,8 @@ impl Tail {
         let mut reached = Reached { log, position: saved.position, fleet_state: saved.fleet_state };
         reached.move_to(applied, |_| ())?;
         let (mut outline, mut tables) = (reached.fleet_state.outline(), HashMap::new());
-        self.hub.begin_epoch(applied, schema.clone(), Scope::All)?;
+        let epoch = self.hub.begin_epoch(applied, schema.clone(), Scope::All)?;
+        self.reach(Place { epoch, at: applied });
         self.answer(asked);
 
         let mut beat_at = Instant::now();
@@ -150,7 +181,7 @@ impl Tail {
             let (began, asked) = (Instant::now(), self.rounds.lock().asked);
             let (fresh_at, mut applied) = (*self.hub.fresh_at.lock(), 0);
             commits.extend(feed.between_commits(|| begin(&conn).map(|it| applied = it))?);
-            if has_unknown_change(&commits, &conn, schema.catalog())? {
+            if !self.note(&commits) || has_new_schema(&commits, &conn, schema.catalog())? {
                 break;
             }
             let mut batch = None;
@@ -162,6 +193,7 @@ impl Tail {
                 }
                 let advance = reached.fleet_state.advance_since(&outline);
                 outline.advance(&advance);
+                self.reach(Place { epoch, at: applied });
                 batch = Some(Batch::new(applied, &sections, &advance));
             }
             end(&conn)?;
@@ -236,14 +268,13 @@ fn catalog(conn: &Connection) -> meshrow_store::Result<Catalog> {
     Ok(Catalog::load(conn)?)
 }
 
-fn has_unknown_change(
+fn has_new_schema(
     commits: &[Arc<Commit>],
     conn: &Connection,
     known: &Catalog,
 ) -> Result<bool, Error> {
     // A built index and a compaction count as changes of the schema too.
-    Ok(commits.iter().any(|it| it.anything)
-        || commits.iter().any(|it| it.schema) && catalog(conn)? != *known)
+    Ok(commits.iter().any(|it| it.schema) && catalog(conn)? != *known)
 }
 
 fn sections<'c>(

@@ -1,5 +1,6 @@
 //! What a node keeps for all of its followers together.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -60,12 +61,12 @@ impl Hub {
         self.news.send_replace(());
     }
 
-    pub fn begin_epoch(&self, at: u64, schema: Arc<Schema>, scope: Scope) -> Result<(), Error> {
+    pub fn begin_epoch(&self, at: u64, schema: Arc<Schema>, scope: Scope) -> Result<u64, Error> {
         let (epoch, mut state) = (crate::random_id()?, self.state.write());
         state.ring.cut(Some(Place { epoch, at }));
         state.epoch = (schema, scope);
         self.news.send_replace(());
-        Ok(())
+        Ok(epoch)
     }
 }
 
@@ -133,7 +134,7 @@ impl Upstream {
     }
 
     /// Streams get these with the next batch or beat.
-    pub fn set_members(&self, rows: Bytes) {
+    pub fn set_members(&self, rows: BTreeSet<Bytes>) {
         self.hub.state.write().ring.set_members(rows);
     }
 }

@@ -3,6 +3,7 @@
 mod faults;
 mod grants;
 mod holding_back;
+mod resuming;
 
 use std::ops::Deref;
 use std::path::PathBuf;
@@ -71,7 +72,7 @@ impl Site {
         }
     }
 
-    /// On a loaded machine it may have moved on, and then only a restart brings it back.
+    /// On a loaded machine it may have moved on, and it returns only after a while.
     fn await_first_upstream(&self, follower: &str, first: &str) {
         eventually("it follows its first upstream", || {
             let Value::String(url) = following(&self.at(follower))["upstream"].take() else {
@@ -79,7 +80,7 @@ impl Site {
             };
             let is_first = url.ends_with(first);
             if !is_first {
-                self.stop(follower).and_then(|_| self.start(follower)).unwrap();
+                self.kill(follower).and_then(|_| self.start(follower)).unwrap();
             }
             is_first
         });
@@ -156,6 +157,10 @@ fn a_chain_of_followers_has_a_members_reads_and_is_no_member() {
     eventually("the first counts it", || first.status()["followers"] == 1);
     eventually("it is fresh", || last.get("/v1/health?max_stale=60").status == 200);
     assert!(last.get("/metrics").body.contains("meshrow_following 1"));
+    eventually("it has timed a write", || {
+        member.write("REPLACE INTO items VALUES (2, random())").ok();
+        crate::monitoring::metric(&last, "meshrow_lag_seconds_count") > 0.
+    });
     assert!(last.get("/").body.contains("#f0"));
 }
 

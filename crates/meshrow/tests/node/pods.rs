@@ -11,6 +11,7 @@ use crate::process::Process;
 const IMAGE: &str = include_str!("../../../../Dockerfile");
 const FOUND: &str = include_str!("../../../../deploy/kubernetes/found.yaml");
 const FLEET: &str = include_str!("../../../../deploy/kubernetes/meshrow.yaml");
+const FOLLOWERS: &str = include_str!("../../../../deploy/kubernetes/followers.yaml");
 const TOKEN: &str = "0123456789abcdef0123";
 
 fn address(pod: usize) -> String {
@@ -31,6 +32,7 @@ fn in_pod(root: &Path, manifest: &str, pod: usize) -> Command {
         let value = (value.replace("$(MESHROW_NAME)", &name))
             .replace(&format!("{name}.meshrow-peers"), &address(pod))
             .replace("meshrow-peers", &address(0))
+            .replace("//meshrow:", &format!("//{}:", address(1)))
             .replace("0.0.0.0", &address(pod))
             .replace("localhost", &address(pod))
             .replace("/var/lib/meshrow", root.join(&name).to_str().unwrap())
@@ -51,11 +53,14 @@ fn container(root: &Path, manifest: &str, pod: usize) -> Command {
 fn the_manifests_found_one_fleet_which_a_first_pod_with_an_empty_volume_does_not_found_again() {
     let folder = tempfile::tempdir().unwrap();
     let (root, key) = (folder.path(), rcgen::KeyPair::generate().unwrap());
-    let names = rcgen::CertificateParams::new([0, 1, 2].map(address)).unwrap();
+    let names = rcgen::CertificateParams::new([0, 1, 2, 3].map(address)).unwrap();
+    let certificate = names.self_signed(&key).unwrap().pem();
     for (file, contents) in [
         ("secret", TOKEN.repeat(2)),
         ("tokens", format!("ops admin {TOKEN}")),
-        ("cert.pem", names.self_signed(&key).unwrap().pem()),
+        ("upstream-token", TOKEN.into()),
+        ("cert.pem", certificate.clone()),
+        ("trusted.pem", certificate),
         ("key.pem", key.serialize_pem()),
     ] {
         fs::write(root.join(file), contents).unwrap();
@@ -81,4 +86,8 @@ fn the_manifests_found_one_fleet_which_a_first_pod_with_an_empty_volume_does_not
     pods[0] = Process::spawn(emptied);
     await_ready(0);
     assert!(exec(0, &["query", "SELECT value FROM items"]).unwrap().contains("kept"));
+
+    let _follower = Process::spawn(container(root, FOLLOWERS, 3));
+    await_ready(3);
+    assert!(exec(3, &["query", "SELECT value FROM items"]).unwrap().contains("kept"));
 }

@@ -37,8 +37,8 @@ pub(crate) struct Link {
     backlog: Backlog,
     members: Members,
     heard_at: Micros,
-    /// That of the last comparison.
-    scope: Scope,
+    /// That of the last comparison, if there has been one.
+    scope: Option<Scope>,
     /// What a comparison that failed had fetched.
     unfinished: Option<Draft>,
 }
@@ -59,15 +59,7 @@ fn failed(why: impl ToString) -> Failure {
 impl Link {
     pub fn new(node: Node, follower: Arc<Follower>) -> Self {
         let (backlog, members) = (follower.following.backlog(), Members::recall(node.clone()));
-        Self {
-            node,
-            follower,
-            backlog,
-            members,
-            heard_at: 0,
-            scope: Scope::default(),
-            unfinished: None,
-        }
+        Self { node, follower, backlog, members, heard_at: 0, scope: None, unfinished: None }
     }
 
     pub async fn run(mut self) -> Infallible {
@@ -84,10 +76,12 @@ impl Link {
                 continue;
             };
             let called_off = changes.wait_for(|()| !following.with(|it| it.is_current(attempt)));
+            let (node, follower) = (self.node.clone(), self.follower.clone());
             let outcome = match step {
                 Step::Stream(_, place) => tokio::select! {
                     Err(failure) = self.stream(attempt, place) => Err(failure),
                     _ = called_off => Ok(()),
+                    () = await_return(&node, &follower, attempt) => Ok(()),
                 },
                 // It has a thread, which looks for that itself.
                 Step::Compare(_, terms) => self.compare(attempt, terms).await,
@@ -130,13 +124,20 @@ impl Link {
         let outcome = unblock(move || Ok((comparison.run(terms, &mut draft), draft))).await;
         let scope;
         (scope, self.unfinished) = outcome.map_err(failed)?;
-        self.scope = scope?;
+        self.scope = Some(scope?);
         Ok(())
     }
 
     async fn stream(&mut self, attempt: Attempt, place: Place) -> Result<Infallible, Failure> {
         let client = self.follower.clients.lock()[attempt.upstream].clone();
-        let request = follow::encode(&Request::Stream { place, scope: self.scope.clone() });
+        let following = self.follower.following.clone();
+        let scope = match self.scope.clone() {
+            Some(scope) => scope,
+            None => {
+                unblock(move || Ok(following.holdings())).await.map_err(failed)?.map_err(failed)?.1
+            }
+        };
+        let request = follow::encode(&Request::Stream { place, scope });
         let mut reply = client.ask_upstream(request, SILENCE).await?;
         self.unfinished = None;
         {
@@ -161,7 +162,7 @@ impl Link {
             while let Some(frame) = frames.take().map_err(failed)? {
                 match frame {
                     Frame::Batch(batch) => batches.push(batch),
-                    Frame::Members(rows) => self.members.show(&rows).map_err(failed)?,
+                    Frame::Members(change) => self.members.show(change).map_err(failed)?,
                     Frame::Beat(beat) => {
                         self.hand_on(attempt, std::mem::take(&mut batches)).await?;
                         if !self.follower.following.with(|it| it.on_beat(attempt, now(), beat)) {
@@ -184,6 +185,26 @@ impl Link {
         }
         Ok(())
     }
+}
+
+/// Resolves once the follower has decided to return to an upstream that is listed earlier.
+async fn await_return(node: &Node, follower: &Follower, attempt: Attempt) {
+    let probe = async |upstream: usize| {
+        let client = follower.clients.lock()[upstream].clone();
+        let reply = client.ask_upstream(follow::encode(&Request::Probe), SILENCE).await.ok()?;
+        follow::decode(&reply.whole().await.ok()?).ok()
+    };
+    while let Some(stay) = follower.following.with(|it| it.stay(now())) {
+        tokio::time::sleep(Duration::from_micros(stay)).await;
+        for upstream in 0..attempt.upstream {
+            let Some(fitness) = probe(upstream).await else { continue };
+            let (answer, is_followed) = ((upstream, fitness), node.is_followed());
+            if follower.following.with(|it| it.on_fitness((attempt, now()), answer, is_followed)) {
+                return;
+            }
+        }
+    }
+    std::future::pending().await
 }
 
 /// It runs on a thread of its own.
@@ -217,7 +238,9 @@ impl Comparison {
                 },
             )
         };
-        if let Err(error) = draft.compare(&catalog, &ask) {
+        let outcome = draft.compare(&catalog, offer.patches, &ask);
+        self.follower.progress.lock().tables_read += std::mem::take(&mut draft.tables_read);
+        if let Err(error) = outcome {
             let failure = self.failure.lock().take();
             *unfinished = failure.is_some().then_some(draft);
             return Err(

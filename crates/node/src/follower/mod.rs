@@ -3,10 +3,12 @@
 //! It has no engine and no peer port. Its main thread runs the `link` to its upstream, and
 //! [`Following`] writes what that receives.
 
+mod lag;
 mod link;
 mod members;
 mod settings;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use meshrow_api::{ApiError, Code};
@@ -14,6 +16,7 @@ use meshrow_client::Client;
 use meshrow_disk::follow::Following;
 use parking_lot::Mutex;
 
+pub(crate) use self::lag::Lag;
 pub(crate) use self::link::Link;
 pub(crate) use self::members::{Members, encode_members};
 pub use self::settings::Follow;
@@ -39,6 +42,7 @@ pub(crate) struct Follower {
     /// A reload replaces them.
     pub clients: Mutex<Vec<Client>>,
     pub progress: Mutex<Progress>,
+    pub lag: Arc<Lag>,
 }
 
 #[derive(Clone, Default)]
@@ -49,13 +53,14 @@ pub(crate) struct Progress {
     pub failures: Vec<Option<String>>,
     pub bytes_in: u64,
     pub comparisons: u64,
+    pub tables_read: u64,
 }
 
 impl Follower {
-    pub fn new(following: Following, follow: &Follow) -> anyhow::Result<Self> {
+    pub fn new(following: Following, follow: &Follow, lag: Arc<Lag>) -> anyhow::Result<Self> {
         let progress =
             Progress { failures: vec![None; follow.upstreams.len()], ..Progress::default() };
-        Ok(Self { following, clients: follow.clients()?.into(), progress: progress.into() })
+        Ok(Self { following, clients: follow.clients()?.into(), progress: progress.into(), lag })
     }
 
     pub fn staleness(&self) -> Option<Duration> {

@@ -49,8 +49,10 @@ pub(super) async fn serve(
         follow::Request::Ask { moment, table, ask } => {
             node.answer_follower(&caller, (moment, table), ask).await?.into()
         }
+        follow::Request::Probe => follow::encode(&node.fitness().await?).into(),
         follow::Request::Stream { place, scope } => {
             let batches = node.stream_to_follower(&caller, place, &scope)?;
+            crate::threads::note_follower();
             let runs =
                 stream::unfold(batches, async |mut it| Some((stream::iter(it.next().await?), it)));
             Body::from_stream(runs.flatten().map(Ok::<_, Infallible>))

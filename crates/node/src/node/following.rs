@@ -102,6 +102,7 @@ impl Node {
             delay_seconds: follow.delay.as_secs_f64(),
             bytes_in: progress.bytes_in,
             comparisons: progress.comparisons,
+            tables_compared: progress.tables_read,
             setbacks,
         };
         let status = Status {
@@ -109,6 +110,7 @@ impl Node {
             stale_seconds: follower.staleness().map(|it| it.as_secs_f64()),
             warnings: failures.chain(has_just_gone_back.then(|| WENT_BACK.into())).collect(),
             following: Some(following),
+            lag: follower.lag.history(),
             ..Status::default()
         };
         Some(self.0.disk.with_fleet_state(|outline| Status {

@@ -130,7 +130,8 @@ impl Node {
 
     /// That of the engine which last answered [`status`](Self::status).
     pub(crate) fn lag_histogram(&self) -> Option<prometheus::Histogram> {
-        self.0.last_view.0.lock().as_ref().map(|(_, histogram, _)| histogram.clone())
+        let of_follower = self.0.follower.as_ref().map(|it| it.lag.histogram());
+        of_follower.or_else(|| Some(self.0.last_view.0.lock().as_ref()?.1.clone()))
     }
 
     pub async fn members(&self) -> Result<Members, ApiError> {

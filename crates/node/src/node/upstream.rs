@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
 use meshrow_core::fleet_state::{FleetState, Standing};
-use meshrow_core::follow::{self, Ask, Hello, Offer, Place, Scope, Tree};
+use meshrow_core::follow::{self, Ask, Fitness, Hello, Offer, Place, Scope, Tree};
 use meshrow_core::rows::TableId;
 use meshrow_disk::follow::{Moment, Stream, Upstream, now};
 use meshrow_schema::Table;
@@ -28,6 +28,8 @@ const KEPT_FOR: Duration = Duration::from_secs(30);
 const GAP: Duration = Duration::from_millis(500);
 /// A question that has waited this long is sent back, so that its follower can tell a busy node from a dead one.
 const QUEUE_TIME: Duration = Duration::from_secs(2);
+/// A follower that comes from another upstream may be this far ahead, and is kept waiting so long.
+const AHEAD: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 pub(super) struct Followers {
@@ -103,6 +105,20 @@ impl Node {
         }
     }
 
+    pub(crate) fn is_followed(&self) -> bool {
+        self.0.followers.upstream.streams() > 0
+    }
+
+    /// For a follower that would like to return.
+    pub async fn fitness(&self) -> Result<Fitness, ApiError> {
+        self.readers()?;
+        self.note_staleness().await;
+        let upstream = self.0.follower.as_ref().map(|it| it.progress.lock().upstream);
+        let is_fed = matches!(upstream, None | Some(Some((_, false))));
+        let stale = self.0.followers.upstream.staleness().filter(|_| is_fed);
+        Ok(Fitness { is_member: upstream.is_none(), stale: stale.map(|it| it.as_micros() as u64) })
+    }
+
     /// Gives an encoded [`Offer`].
     pub async fn greet_follower(&self, caller: &Caller, hello: Hello) -> Result<Vec<u8>, ApiError> {
         let arrived = Instant::now();
@@ -111,6 +127,9 @@ impl Node {
             let why = hello.shown.as_ref().and_then(|shown| shortfall(own.standing(shown)));
             why.map_or(Ok(()), |why| Err(ApiError::new(Code::Conflict, why)))
         };
+        while self.0.disk.with_fleet_state(check).is_err() && arrived.elapsed() < AHEAD {
+            tokio::time::sleep(AHEAD / 20).await;
+        }
         self.0.disk.with_fleet_state(check)?;
         if let Some(most) = hello.max_stale.map(Duration::from_micros) {
             self.note_staleness().await;
@@ -122,8 +141,9 @@ impl Node {
             }
         }
         let is_recent = |it: &Open| !hello.wants_present && it.began.elapsed() < OFFERED_FOR;
+        let covered = Instant::now();
         let open = self
-            .moment(|it| it.began >= arrived || is_recent(it) && check(&it.moment.outline).is_ok());
+            .moment(|it| it.began >= covered || is_recent(it) && check(&it.moment.outline).is_ok());
         let (open, caller) = (open.await?, caller.clone());
         check(&open.moment.outline)?;
         let scope = open.moment.scope.and(&granted(&caller));
@@ -137,7 +157,11 @@ impl Node {
             let catalog =
                 serde_json::to_vec(&**caller.visible(schema)?.catalog()).map_err(internal)?.into();
             let outline = outline.advance_since(&FleetState::default());
-            Ok(follow::encode(&Offer { moment: open.id, place: *place, outline, scope, catalog }))
+            let mut patches = hello.since.map(|it| open.moment.patches(it)).unwrap_or_default();
+            let is_granted = |table: &Table| caller.may_read(&table.name);
+            patches.retain(|(id, _)| schema.catalog().table_by_id(*id).is_some_and(is_granted));
+            let (moment, place) = (open.id, *place);
+            Ok(follow::encode(&Offer { moment, place, outline, scope, catalog, patches }))
         })
         .await
     }

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use meshrow_core::fleet_state::{FleetState, Standing};
 use meshrow_core::follow::{
-    self, Answer, Answers, Ask, Attempt, Batch, Cursor, Ending, Follower, Frame, Frames, Malformed,
-    Place, Scope, Step, Tree,
+    self, Answer, Answers, Ask, Attempt, Batch, Cursor, Ending, Fitness, Follower, Frame, Frames,
+    Malformed, Place, Scope, Step, Tree,
 };
 use meshrow_core::ids::Micros;
 use meshrow_core::rows;
@@ -100,6 +100,9 @@ impl World {
                 }
             },
         };
+        if matches!(link, Ok(Link::Streaming(..))) && self.returns(index, attempt) {
+            return Ok(());
+        }
         let link = match link {
             _ if !self.reaches(index, attempt) || self.rng.u8(..40) == 0 && self.is_stormy => {
                 Err(Ending::Failed)
@@ -114,6 +117,35 @@ impl World {
             Err(ending) => host.follower.on_ended(attempt, host.source.clock(now), ending),
         }
         Ok(())
+    }
+
+    /// The host to which this one's stream leads, if it has one.
+    fn streams_from(&self, index: usize) -> Option<usize> {
+        let host = &self.hosts[index];
+        let (attempt, link) = host.link.as_ref()?;
+        matches!(link, Link::Streaming(..)).then(|| host.upstreams[attempt.upstream])
+    }
+
+    /// Now and then it asks an earlier upstream, far more often than a real one.
+    fn returns(&mut self, index: usize, attempt: Attempt) -> bool {
+        let (host, members) = (&mut self.hosts[index], self.members.len());
+        let now = host.source.clock(self.now);
+        if host.follower.stay(now).is_none() || self.rng.u8(..40) > 0 {
+            return false;
+        }
+        let mut earlier = attempt;
+        earlier.upstream = self.rng.usize(..attempt.upstream);
+        let node = host.upstreams[earlier.upstream];
+        let (source, is_member) = (self.source(node), node < members);
+        let is_fed = is_member || self.streams_from(node - members).is_some();
+        let stale = source.fresh_at.filter(|_| is_fed).map(|at| source.clock(self.now) - at);
+        let is_followed =
+            (0..self.hosts.len()).any(|it| self.streams_from(it) == Some(members + index));
+        let answer = (earlier.upstream, Fitness { is_member, stale });
+        let returns = self.reaches(index, earlier)
+            && self.hosts[index].follower.on_fitness((attempt, now), answer, is_followed);
+        self.count("returns to an earlier upstream", returns);
+        returns
     }
 
     fn reaches(&self, index: usize, attempt: Attempt) -> bool {

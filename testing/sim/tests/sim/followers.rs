@@ -1,7 +1,10 @@
 //! Followers, and how they compare their rows with an upstream's.
 
+use std::collections::BTreeSet;
+
 use meshrow_core::follow::{
-    self, Answer, Answers, Ask, Cursor, Ending, Follower, Place, Ring, Step, Tree,
+    self, Answer, Answers, Ask, Cursor, Ending, Fitness, Follower, Frame, Frames, Place, Ring,
+    Step, Tree,
 };
 use meshrow_core::ids::SECOND;
 use meshrow_core::rows::Value;
@@ -18,7 +21,7 @@ fn every_history_keeps_the_promises() {
     }
     println!("{total:#?}");
     let is_short = meshrow_seeds::range(0..100).count() < 100;
-    assert!(is_short || total.len() == 7, "some kind of event was never reached");
+    assert!(is_short || total.len() == 8, "some kind of event was never reached");
 }
 
 #[test]
@@ -102,5 +105,61 @@ fn a_run_of_schema_changes_does_not_drive_it_from_its_upstream() {
         follower.on_shown(None);
         let Step::Stream(attempt, _) = follower.step(now) else { panic!("it must stream") };
         follower.on_ended(attempt, now, Ending::Gone);
+    }
+}
+
+/// One that streams from the last of three upstreams.
+fn with_last_upstream() -> (Follower<()>, follow::Attempt) {
+    let mut follower = Follower::new(3, 0, false, 0);
+    follower.on_opened(0, true);
+    follower.go_on_from((2, Place::default()));
+    let Step::Stream(attempt, _) = follower.step(0) else { panic!("it must stream") };
+    (follower, attempt)
+}
+
+#[test]
+fn it_returns_only_to_a_fresh_upstream_that_cannot_be_following_it() {
+    for (is_member, stale, is_followed, returns) in [
+        (true, Some(0), true, true),
+        (false, Some(0), false, true),
+        (false, Some(0), true, false),
+        (true, Some(5 * SECOND), false, false),
+        (false, None, false, false),
+    ] {
+        let (mut follower, attempt) = with_last_upstream();
+        let answer = (0, Fitness { is_member, stale });
+        assert_eq!(follower.on_fitness((attempt, SECOND), answer, is_followed), returns);
+    }
+}
+
+#[test]
+fn a_return_that_fails_goes_on_with_the_stream_and_is_tried_less_often() {
+    let (mut follower, attempt) = with_last_upstream();
+    let stay = follower.stay(0).unwrap();
+    follower.on_fitness((attempt, stay), (0, Fitness { is_member: true, stale: Some(0) }), false);
+    let Step::Compare(attempt, _) = follower.step(stay) else { panic!("it must compare") };
+    follower.on_ended(attempt, stay, Ending::Failed);
+    assert!(matches!(follower.step(stay), Step::Stream(it, _) if it.upstream == 2));
+    assert!(follower.stay(stay).unwrap() > stay);
+}
+
+#[test]
+fn a_stream_gets_only_the_members_that_have_changed_unless_it_has_missed_a_change() {
+    let (mut ring, place) = (Ring::new(1 << 20), Place::default());
+    ring.cut(Some(place));
+    let members =
+        |first: u32| BTreeSet::from_iter((first..first + 900).map(|it| format!("{it:100}").into()));
+    let (mut cursor, mut rows) = (Cursor::new(place, Vec::new()), members(5000));
+    for (changes, is_whole) in [(0..1, true), (1..2, false), (2..4, true), (4..5, false)] {
+        changes.clone().for_each(|first| ring.set_members(members(first)));
+        let (bytes, mut frames) = (ring.read(&mut cursor, 0).unwrap().concat(), Frames::default());
+        frames.add(&bytes);
+        while let Some(frame) = frames.take().unwrap() {
+            if let Frame::Members(change) = frame {
+                change.apply(&mut rows);
+            }
+        }
+        assert!(rows == members(changes.end - 1));
+        assert_eq!(bytes.len() > 300, is_whole);
     }
 }

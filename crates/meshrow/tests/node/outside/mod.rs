@@ -1,6 +1,7 @@
 //! Other programs that open the SQLite file, as the node runs, dies, loses power and recovers.
 
 mod cases;
+mod followers;
 mod identity;
 mod losses;
 mod mounts;

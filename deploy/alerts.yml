@@ -41,6 +41,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Writes take over a second to reach {{ $labels.instance }}."
+      - alert: MeshrowBehind
+        expr: meshrow_behind_seconds > 10 and on (job, instance) meshrow_ready == 1
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} s behind. The cause is: {{ $labels.cause }}."
       - alert: MeshrowCutOff
         expr: meshrow_peers_down > meshrow_peers_up
         for: 2m

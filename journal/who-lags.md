@@ -1,7 +1,5 @@
 # Who lags, and why
 
-**This is not in the product, so the faults below are still there.** It is [a patch](../experiments/status/who-lags.patch), whose [state](#the-patchs-state) is below.
-
 ## The problem
 
 A model tried 0.5.0's status page in a browser, as an operator would.
@@ -39,7 +37,7 @@ While all 900 are in trouble, each voter gets 900 messages a second. The message
 
 Status gives the command only if the missing voters are no majority. Otherwise they may be deciding without this node, so it points to the network and to the manual. A backup from a cut-off node still succeeds, since it may hold the only copy of some writes, but it warns.
 
-## The patch's state
+## What is left
 
 It passes clippy. 32 tests on real processes passed in one run, on four cores of a busy machine. Six are new, and four of those use Chromium. Before it goes in:
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, StrandedTransaction};
+use crate::{Behind, Digest, StrandedTransaction, Trouble};
 
 /// The reply to `GET /v1/health` from a node that answers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ pub struct Health {
     pub reason: Option<String>,
 }
 
-/// Whether a node answers, and on what footing.
+/// Whether a node answers, and on what footing. Peers send it by its position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
@@ -97,6 +97,8 @@ pub struct Status {
     pub leader: Option<String>,
     /// Transactions known of but not yet applied.
     pub backlog: u64,
+    /// Set once it has lacked one of those for 3 s.
+    pub behind: Option<Behind>,
     /// Stranded transactions kept on this node.
     pub stranded: u64,
     /// Live queries that this node follows.
@@ -122,6 +124,8 @@ pub struct Status {
     /// How many of them only say that a replaced disk has yet to be retired.
     pub old_disk_warnings: u64,
     pub peers: Vec<Peer>,
+    /// Whether it can tell which of those are in trouble. That needs format 6, and a voter's answer.
+    pub knows_troubles: bool,
     pub regions: Vec<Region>,
     /// The last ten minutes, oldest first, leaving out windows in which nothing arrived.
     pub lag: Vec<Lag>,
@@ -211,23 +215,18 @@ pub struct Peer {
     /// Its HTTP URL.
     pub http: String,
     pub alive: bool,
-    /// Transactions that it knew of and lacked, when it last reported. Once a report is overdue, this
-    /// adds all that the answering node has committed since.
+    /// For how long this node has found it out of reach.
+    pub down_seconds: Option<u64>,
+    /// Set while it is behind or fails health.
+    pub trouble: Option<Trouble>,
+    /// The transactions that it lacks, while it is behind.
     pub behind: u64,
 }
 
 impl Peer {
-    /// More transactions than a busy fleet has on the way at any moment.
-    pub const BEHIND: u64 = 2_000;
-
     /// Its name, or its address while it is not a member.
     pub fn label(&self) -> &str {
         if self.name.is_empty() { &self.address } else { &self.name }
-    }
-
-    /// Whether it is up, and lacks more than [`BEHIND`](Self::BEHIND).
-    pub fn is_behind(&self) -> bool {
-        self.alive && self.behind > Self::BEHIND
     }
 }
 
@@ -240,6 +239,8 @@ pub struct Region {
     pub up: u64,
     /// The latest mean lag of its writes to this node. `None` while none of its nodes can be reached.
     pub lag_ms: Option<f64>,
+    /// When that was measured, in microseconds since the Unix epoch.
+    pub lag_at: Option<u64>,
 }
 
 /// How long peers' transactions took to be committed here, over five seconds.

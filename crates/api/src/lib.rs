@@ -6,6 +6,7 @@ mod admin;
 mod history;
 mod lease;
 mod query;
+mod trouble;
 pub mod words;
 mod write;
 
@@ -14,6 +15,7 @@ pub use history::*;
 pub use lease::{LeaseReply, LeaseRequest};
 pub use meshrow_model::*;
 pub use query::{ChangeKind, Level, QueryEvent, StreamPosition};
+pub use trouble::*;
 pub use write::{MigrationReply, SchemaReply, WriteReply};
 
 /// Where a node listens for HTTP unless told otherwise.

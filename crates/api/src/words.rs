@@ -31,8 +31,12 @@ pub fn ago(micros: u64) -> String {
     if micros == 0 {
         return "never".to_owned();
     }
-    let then = SystemTime::UNIX_EPOCH + Duration::from_micros(micros);
-    format!("{} ago", span(then.elapsed().unwrap_or_default().as_secs()))
+    format!("{} ago", span(seconds_since(micros)))
+}
+
+/// The age of a time that is given in microseconds since the Unix epoch.
+pub fn seconds_since(micros: u64) -> u64 {
+    (SystemTime::UNIX_EPOCH + Duration::from_micros(micros)).elapsed().unwrap_or_default().as_secs()
 }
 
 /// A number of bytes in decimal units.

@@ -56,6 +56,8 @@ pub async fn download(
     mut draft: &File,
     unwritable: impl Fn() -> String,
 ) -> anyhow::Result<u64> {
+    // The copy is made later, so it lacks no more than this says.
+    let shortfall = client.status().await?.shortfall();
     let mut backup = client.backup().await?;
     let bytes = backup.total_bytes();
     let bar = meshrow_progress::stage("Downloading the backup".into(), Some(bytes));
@@ -64,5 +66,8 @@ pub async fn download(
         bar.inc(chunk.len() as u64);
     }
     meshrow_node::check_backup(draft).context("the backup that came is not usable")?;
+    if let Some(shortfall) = shortfall {
+        remark(format!("warning: this copy is from a node that {shortfall}"));
+    }
     Ok(bytes)
 }

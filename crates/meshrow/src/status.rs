@@ -44,8 +44,13 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
         0 => "none pruned yet".to_owned(),
         point => format!("pruned up to {}", ago(point)),
     };
+    let complaints = status.complaints();
     let behind: Vec<_> =
         peers.iter().filter(|it| it.is_behind()).map(|it| it.name.clone()).collect();
+    let behind = match status.knows_troubles {
+        true => names("; behind:", &behind),
+        false => "; it cannot tell if any is behind".into(),
+    };
     let troubled = status.regions.iter().filter(|it| it.up < it.nodes);
     let troubled: Vec<_> =
         troubled.map(|it| format!("{} ({} of {} up)", it.name, it.up, it.nodes)).collect();
@@ -67,12 +72,7 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
         ("member", format!("{} of fleet {}", status.member, status.fleet)),
         (
             "peers",
-            format!(
-                "{} up{}{}",
-                peers.len() - silent.len(),
-                names("; silent:", &silent),
-                names("; behind:", &behind)
-            ),
+            format!("{} up{}{}", peers.len() - silent.len(), names("; silent:", &silent), behind),
         ),
         ("regions", format!("{}{}", status.regions.len(), names("; short of nodes:", &troubled))),
         ("relay", relay.into()),
@@ -99,6 +99,12 @@ fn describe(status: &Status) -> Vec<(&'static str, String)> {
     }
     if status.followers > 0 {
         lines.push(("followers", status.followers.to_string()));
+    }
+    lines.extend(status.shortfall().map(|it| ("behind", format!("this node {it}"))));
+    let worst = complaints.iter().take(MAX_NAMES);
+    lines.extend(worst.map(|(peer, complaint)| ("peer", format!("{}: {complaint}", peer.label()))));
+    if complaints.len() > MAX_NAMES {
+        lines.push(("peer", format!("and {} more, in --json", complaints.len() - MAX_NAMES)));
     }
     lines.extend(status.snapshot.iter().map(|it| ("snapshot", it.progress.clone())));
     lines.extend(status.warnings.iter().map(|it| ("warning", it.clone())));

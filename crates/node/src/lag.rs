@@ -119,7 +119,8 @@ impl LagMeter {
         self.closed.iter().copied().collect()
     }
 
-    pub fn mean_ms_from(&self, region: &str) -> Option<f64> {
-        self.regions.get(region).map(|(mean, _)| *mean)
+    /// The latest mean from a region, and when it was taken.
+    pub fn mean_ms_from(&self, region: &str) -> Option<(f64, Micros)> {
+        self.regions.get(region).copied()
     }
 }

@@ -18,7 +18,6 @@
 //! | `secret`, `ticket` | Authenticating peers |
 
 mod access;
-mod backlogs;
 mod budget;
 mod certificate;
 mod clock;
@@ -45,6 +44,7 @@ mod ticket;
 mod tokens;
 mod usage;
 mod vitals;
+mod writer_time;
 
 pub use access::{Access, AccessOptions};
 pub use budget::make_room_for_files;

@@ -128,6 +128,7 @@ async fn live<F: Future<Output = ()> + Send + 'static>(
     tokio::spawn(vitals::take_pulse(link.clone()));
     tokio::spawn(seeds::follow(config.seeds, move |seeds| link.send(Input::Seeds(seeds))));
     clients.first.spawn(node.clone().tend_leases());
+    clients.first.spawn(node.clone().tell_troubles());
     tokio::spawn(node.clone().follow_members());
     tokio::spawn(node.clone().settle_votes());
     tokio::spawn(node.clone().renew_schema());

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use crate::bundle::Bundle;
 use crate::engine::acks::reach::duty;
 use crate::engine::terms::Terms;
-use crate::engine::{Engine, Goal, HandedOver, Now, State, Status, report_period};
+use crate::engine::{Arrears, Engine, Goal, HandedOver, Holdup, Now, State, Status, report_period};
 use crate::fleet_state::FleetState;
-use crate::ids::{Address, FleetId, MemberId, Micros, OriginId};
+use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, TxnId};
 use crate::lease::Outlook;
 use crate::overlay::{Clocks, Peer};
 use crate::replica::trust::DiskTrust;
@@ -41,7 +41,7 @@ impl Engine {
         Status {
             state: self.node.state,
             alone: self.startup.alone,
-            behind: self.anti_entropy.behind(&self.inbox),
+            behind: self.behind(),
             backlog_bytes: self.backlog_bytes(),
             snapshot_running: self.anti_entropy.is_snapshot_running(),
             pushes: self.pushes,
@@ -54,6 +54,40 @@ impl Engine {
             relay: self.node.overlay.relay(),
             peers: self.node.overlay.peers(),
         }
+    }
+
+    /// The most transactions that any peer lately showed and this node has yet to commit.
+    pub fn behind(&self) -> u64 {
+        self.anti_entropy.behind(&self.inbox)
+    }
+
+    /// Brings `arrears` up to date with what peers have shown `since` the last call. Returns for how
+    /// long this node has lacked a transaction, and why.
+    pub fn review_arrears(
+        &self,
+        arrears: &mut Arrears,
+        since: Micros,
+        now: Micros,
+    ) -> Option<(Micros, Holdup)> {
+        let (durable, inbox) = (&self.node.durable, &self.inbox);
+        // A late write of an ended origin may be left out for good.
+        let is_lacked = |id: TxnId| !durable.contains(id) && !durable.is_ended(id.origin);
+        let lacked = self.anti_entropy.shown_since(since).filter(|id| is_lacked(*id));
+        lacked.for_each(|id| arrears.note(now, id));
+        arrears.settle(now, is_lacked);
+        let (lacked_since, origins) = arrears.oldest()?;
+        let holdups = origins.map(|origin| {
+            let next = TxnId { origin, version: durable.version(origin) + 1 };
+            match inbox.staged(next) {
+                _ if self.anti_entropy.is_snapshot_running() => Holdup::Snapshot,
+                _ if inbox.admitted().contains(next) => Holdup::Writer,
+                Some(_) => Holdup::LargeTransaction,
+                None if inbox.uncommitted(next).is_none() => Holdup::Link,
+                None if inbox.is_writer_loaded() => Holdup::Writer,
+                None => Holdup::Dependency,
+            }
+        });
+        Some((now.saturating_sub(lacked_since), holdups.min()?))
     }
 
     /// Whether its votes count. After a start, they do not until it has recovered them.

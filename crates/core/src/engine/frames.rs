@@ -3,7 +3,7 @@
 use crate::engine::delivery::backpressure::on_ask_behind;
 use crate::engine::delivery::inbox::Way;
 use crate::engine::sync::repeats::Repeats;
-use crate::engine::{Action, Engine, Now, surroundings};
+use crate::engine::{Action, Channel, Engine, Now, surroundings};
 use crate::fleet_state::{FORMAT, FleetState, OLDEST_LINKED_FORMAT};
 use crate::ids::{Address, FleetId, MemberId, Micros};
 use crate::wire::{
@@ -48,6 +48,10 @@ impl Engine {
         // Its sender has no engine, and must not seem to be up.
         if Repeats::is_refusal(&message) {
             return self.repeats.on_refusal(steady, from);
+        }
+        // A node whose engine or disk has failed still tells the voters so.
+        if let Message::Host(Channel::Operator, _) = message {
+            return self.on_message(now, (from, member), message);
         }
         if member == self.node.member {
             self.node.clone_detector.on_own_frame(steady, from);

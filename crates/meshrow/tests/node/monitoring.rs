@@ -3,6 +3,7 @@
 mod alerts;
 mod hops;
 mod page;
+mod troubles;
 
 use std::process::Command;
 

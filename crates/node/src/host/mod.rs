@@ -160,7 +160,7 @@ impl Host {
             for meter in [&mut running.lag, &mut running.report_lag] {
                 meter.roll(running.engine.clocks().wall(now.steady), running.engine.fleet_state());
             }
-            running.backlogs.review(now.steady, running.engine.fleet_state());
+            running.review_arrears(now.steady);
             running.log_clock_warnings(now.steady);
             running.log_old_disk(now.steady);
             self.perform_all();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meshrow_core::consensus::Refusal;
 use meshrow_core::control::Control;
-use meshrow_core::engine::{Engine, Event, Now, Reached};
+use meshrow_core::engine::{Arrears, Engine, Event, Holdup, Now, Reached};
 use meshrow_core::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND};
 use meshrow_core::lease::Outlook;
 use meshrow_core::timeline::Timeline;
@@ -14,12 +14,12 @@ use meshrow_disk::Run;
 use tokio::sync::oneshot;
 
 use super::hops::Hops;
-use crate::backlogs::Backlogs;
 use crate::clock::{self, Clock, SavedDoubt};
 use crate::lag::LagMeter;
 
 /// How often callers that have gone are looked for.
 const SWEEP_GAP: Micros = 100 * MILLI;
+const ARREARS_GAP: Micros = 500 * MILLI;
 const CLOCK_WARNING_GAP: Micros = 60 * SECOND;
 
 /// One engine, from the opening of the directory until a storage error or the end.
@@ -29,7 +29,10 @@ pub(crate) struct Running {
     pub origin: OriginId,
     pub lag: LagMeter,
     pub report_lag: LagMeter,
-    pub backlogs: Backlogs,
+    arrears: Arrears,
+    arrears_reviewed_at: Micros,
+    /// For how long it had then lacked a transaction, and why.
+    pub holdup: Option<(Micros, Holdup)>,
     pub run: Run,
     pub(super) hops: Hops,
     pub(super) clock: Clock,
@@ -69,7 +72,9 @@ impl Running {
             origin,
             lag: LagMeter::of_writes(),
             report_lag: LagMeter::of_reports(),
-            backlogs: Backlogs::default(),
+            arrears: Arrears::default(),
+            arrears_reviewed_at: 0,
+            holdup: None,
             run,
             hops: Hops::default(),
             clock,
@@ -114,6 +119,13 @@ impl Running {
 
     pub fn clock_warnings(&self) -> Vec<String> {
         clock::warnings(&self.engine, self.clock.steady())
+    }
+
+    pub(super) fn review_arrears(&mut self, now: Micros) {
+        if now >= self.arrears_reviewed_at + ARREARS_GAP {
+            let since = std::mem::replace(&mut self.arrears_reviewed_at, now);
+            self.holdup = self.engine.review_arrears(&mut self.arrears, since, now);
+        }
     }
 
     pub(super) fn log_clock_warnings(&mut self, now: Micros) {
@@ -180,7 +192,6 @@ impl Running {
             for meter in [&mut self.lag, &mut self.report_lag] {
                 meter.record(timeline, at, txns, self.origin, self.engine.fleet_state());
             }
-            self.backlogs.count(txns);
             self.is_judge_outdated |= txns
                 .iter()
                 .any(|it| matches!(it.control(), Some(Control::Key(_) | Control::Decree { .. })));

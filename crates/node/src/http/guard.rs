@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::http::header::{AUTHORIZATION, HOST, ORIGIN, REFERER, WWW_AUTHENTICATE};
+use axum::http::header::{ACCEPT, AUTHORIZATION, HOST, ORIGIN, REFERER, WWW_AUTHENTICATE};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
@@ -15,6 +15,9 @@ use meshrow_store::budget;
 use super::leases;
 use super::reply::{self, Failure};
 use crate::{Access, Role, User};
+
+const SIGN_IN: &str =
+    "This page needs a valid token. Reload it, and give one as the password, with any user name.";
 
 /// The role that a request needs; `None` if anyone may make it.
 fn required_role(method: &Method, path: &str) -> Option<Role> {
@@ -68,7 +71,12 @@ pub(super) fn admit<B>(
         }
         let reason = "this node needs a valid token: send `Authorization: Bearer TOKEN`. In a browser, \
                       give it as the password, with any user name";
-        let mut response = Failure(ApiError::new(Code::Unauthorized, reason)).into_response();
+        let accepted = request.headers().get(ACCEPT).map(HeaderValue::as_bytes);
+        let is_browser = accepted.is_some_and(|it| it.starts_with(b"text/html"));
+        let mut response = match is_browser && request.uri().path() == "/" {
+            true => (StatusCode::UNAUTHORIZED, SIGN_IN).into_response(),
+            false => Failure(ApiError::new(Code::Unauthorized, reason)).into_response(),
+        };
         // A browser then asks for the token as a password, which opens the status page.
         // Chromium reads only one challenge from each header.
         for challenge in ["Basic realm=\"meshrow\"", "Bearer"] {

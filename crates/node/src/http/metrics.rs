@@ -1,7 +1,7 @@
 //! `GET /metrics`, in Prometheus's text format.
 
-use meshrow_api::{State, Status, TableChanges};
-use prometheus::{Counter, Gauge, Histogram, IntCounterVec, Registry, TextEncoder, opts};
+use meshrow_api::{Behind, Cause, Peer, State, Status, TableChanges};
+use prometheus::{Counter, Gauge, GaugeVec, Histogram, IntCounterVec, Registry, TextEncoder, opts};
 
 pub(super) fn render(
     status: &Status,
@@ -19,6 +19,9 @@ pub(super) fn render(
         counter.inc_by(value);
         registry.register(Box::new(counter))?;
     }
+    for gauges in behind(status)? {
+        registry.register(Box::new(gauges))?;
+    }
     if let Some(lag) = lag {
         registry.register(Box::new(lag))?;
     }
@@ -34,10 +37,37 @@ pub(super) fn render(
     TextEncoder::new().encode_to_string(&registry.gather())
 }
 
+/// Every node has the same peers, so each names only the worst.
+const MOST_PEERS_BEHIND: usize = 10;
+
+fn behind(status: &Status) -> prometheus::Result<[GaugeVec; 2]> {
+    let own =
+        opts!("meshrow_behind_seconds", "For how long it has lacked a write that a peer holds");
+    let of_peers = opts!("meshrow_peer_behind_seconds", "The same for the peers furthest behind");
+    let (own, of_peers) =
+        (GaugeVec::new(own, &["cause"])?, GaugeVec::new(of_peers, &["peer", "cause"])?);
+    let worst = Vec::from_iter(status.complaints().into_iter().take(MOST_PEERS_BEHIND));
+    for (cause, name) in Cause::ALL {
+        let seconds = |it: Option<Behind>| Some(it.filter(|it| it.cause == cause)?.seconds as f64);
+        own.with_label_values(&[name]).set(seconds(status.behind).unwrap_or(0.));
+        for (peer, _) in &worst {
+            if let Some(seconds) = seconds(peer.trouble.as_ref().and_then(|it| it.behind)) {
+                of_peers.with_label_values(&[peer.label(), name]).set(seconds);
+            }
+        }
+    }
+    if !status.peers.iter().any(Peer::is_behind) {
+        // So that a query of it gives 0, and not nothing.
+        of_peers.with_label_values(&["", ""]).set(0.);
+    }
+    Ok([own, of_peers])
+}
+
 type Metric = (&'static str, &'static str, f64);
 
-fn gauges(status: &Status) -> [Metric; 26] {
+fn gauges(status: &Status) -> [Metric; 28] {
     let up = status.peers.iter().filter(|peer| peer.alive).count();
+    let count = |is: fn(&Peer) -> bool| status.peers.iter().filter(|it| is(it)).count() as f64;
     let snapshot = status.snapshot.clone().unwrap_or_default();
     let following = status.following.clone().unwrap_or_default();
     [
@@ -71,6 +101,8 @@ fn gauges(status: &Status) -> [Metric; 26] {
         ),
         ("peers_up", "Other nodes that answer", up as f64),
         ("peers_down", "Other nodes that do not answer", (status.peers.len() - up) as f64),
+        ("peers_behind", "Other nodes that say that they are behind", count(Peer::is_behind)),
+        ("peers_unready", "Other nodes that are known to fail health", count(Peer::is_unready)),
         (
             "tcp_only_peers",
             "Connected peers that UDP does not reach",

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshrow_api::Digest;
+use meshrow_api::{Digest, Trouble};
 use meshrow_core::ids::{Address, MemberId};
 use meshrow_disk::{Order, Outcome};
 use parking_lot::Mutex;
@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::Node;
+use super::troubles::Word;
 
 /// Frames can be lost, so a question is repeated until it is answered.
 const REPEAT_TIME: Duration = Duration::from_secs(1);
@@ -25,7 +26,7 @@ const MAX_ANSWERING: usize = 64;
 const NOT_THAT_MEMBER: &str = "another member has taken its address";
 
 #[derive(Serialize, Deserialize)]
-enum Message {
+pub(super) enum Message {
     AskDigest { id: u64, member: MemberId },
     Working { id: u64 },
     Digest { id: u64, digest: Result<Digest, String> },
@@ -35,6 +36,10 @@ enum Message {
     Name { id: u64, name: String },
     Order { id: u64, member: MemberId, order: Order },
     Obeyed { id: u64, outcome: Result<Outcome, String> },
+    // These three need format 6.
+    Trouble(Option<Trouble>),
+    AskTroubles,
+    Troubles(Vec<Word>),
 }
 
 #[derive(Default)]
@@ -54,7 +59,7 @@ impl Drop for Open<'_> {
     }
 }
 
-fn encode(message: &Message) -> Bytes {
+pub(super) fn encode(message: &Message) -> Bytes {
     postcard::to_stdvec(message).expect("a message always encodes").into()
 }
 
@@ -179,6 +184,13 @@ impl Node {
                     let _ = asker.try_send(reply);
                 }
             }
+            Ok(Message::Trouble(trouble)) => {
+                self.0.troubles.hear([(from, trouble, Duration::ZERO)])
+            }
+            Ok(Message::AskTroubles) => {
+                self.0.engine.carry(from, encode(&Message::Troubles(self.0.troubles.list())));
+            }
+            Ok(Message::Troubles(words)) => self.0.troubles.hear_list(words),
             Err(error) => tracing::debug!(peer = %from, %error, "dropped an operator's message"),
         }
     }

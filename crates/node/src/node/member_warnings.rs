@@ -36,11 +36,18 @@ fn retire_as_lost(ids: &[MemberId]) -> String {
 
 pub(super) fn of_voters(fleet_state: &FleetState, status: &Status, limits: Limits) -> Vec<String> {
     let missing = names(fleet_state, &status.missing_voters);
+    let voters = fleet_state.voters();
+    // They may then be deciding without this node, and force here would fork the fleet.
+    let are_most =
+        2 * voters.iter().filter(|it| status.missing_voters.contains(it)).count() > voters.len();
     let stuck = (!missing.is_empty()).then(|| {
+        let remedy = match are_most {
+            true => "this node may be the one that is cut off, so check the network and their status. If they have been destroyed, follow \"When most voters are gone for good\" in the manual".into(),
+            false => format!("if those are gone for good, run `meshrow member retire {} --force` on a member", missing.join(" ")),
+        };
         format!(
-            "no majority of the voters can be reached (missing: {}), so joins, schema changes and pruning wait; if those are gone for good, run `meshrow member retire {} --force` on a member",
-            missing.join(", "),
-            missing.join(" ")
+            "no majority of the voters can be reached (missing: {}), so joins, schema changes and pruning wait; {remedy}",
+            missing.join(", ")
         )
     });
     let at_risk = limits.silence.filter(|_| !missing.is_empty()).map(|limit| {

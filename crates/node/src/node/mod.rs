@@ -27,6 +27,7 @@ mod reload;
 mod retirement;
 mod status;
 mod stranded;
+mod troubles;
 mod unbuilt;
 mod undecided;
 mod upstream;
@@ -118,6 +119,7 @@ struct Shared {
     leases: leases::Leases,
     figures: figures::Figures,
     last_view: status::LastView,
+    troubles: troubles::Troubles,
     judged: parking_lot::Mutex<members_table::Judged>,
     distances: parking_lot::Mutex<distances::Distances>,
     /// The warning about the last peer heard from another fleet or fork, and its time.
@@ -174,6 +176,7 @@ impl Node {
             leases: leases::Leases::default(),
             figures: figures::Figures::default(),
             last_view: status::LastView::default(),
+            troubles: troubles::Troubles::default(),
             judged: Default::default(),
             distances: Default::default(),
             estranged: Default::default(),

@@ -10,8 +10,8 @@ use meshrow_core::overlay;
 use meshrow_core::transfer::Progress;
 use meshrow_net::Transport;
 
-use super::Node;
 use super::member_warnings::{self, Limits};
+use super::{Node, troubles};
 use crate::Caller;
 use crate::host::Running;
 use crate::lag::LagMeter;
@@ -32,7 +32,7 @@ impl Node {
     pub async fn status(&self, caller: &Caller) -> Status {
         let fleet = match self.follower_view() {
             Some(view) => view,
-            None => self.engine_view().await,
+            None => self.with_troubles(self.engine_view().await).await,
         };
         let (config, health, disk) = (&self.0.config, self.verdict().await, self.0.disk.stats());
         let links = self.0.transport.as_ref().map(Transport::counters).unwrap_or_default();
@@ -105,6 +105,20 @@ impl Node {
         }
     }
 
+    async fn with_troubles(&self, mut status: Status) -> Status {
+        status.behind = status.behind.map(|it| self.0.troubles.explain(it));
+        let troubles = self.peers_troubles(!status.is_stale()).await;
+        status.knows_troubles = troubles.is_some() || status.peers.is_empty();
+        let mut troubles = troubles.unwrap_or_default();
+        for peer in &mut status.peers {
+            peer.down_seconds = (!peer.alive).then(|| self.0.troubles.down_seconds(&peer.address));
+            peer.trouble = troubles.remove(&peer.address).or(peer.trouble.take());
+            let behind = peer.trouble.as_ref().and_then(|it| it.behind);
+            peer.behind = behind.map_or(0, |it| it.transactions);
+        }
+        status
+    }
+
     async fn engine_view(&self) -> Status {
         let region = self.0.config.region.clone();
         let limits = Limits::of(&self.0.config);
@@ -170,6 +184,28 @@ fn overloaded_links_warning(regions: &[String], own: &str) -> Option<String> {
     ))
 }
 
+fn peers(running: &Running) -> Vec<Peer> {
+    let (fleet_state, liveness) = (running.engine.fleet_state(), running.liveness());
+    // Of the members that have had one address, the last to join is there now.
+    let mut members: Vec<_> = fleet_state.members().collect();
+    members.sort_by_key(|(_, it)| it.joined);
+    let members: HashMap<_, _> =
+        members.into_iter().map(|it| (it.1.member_info.address, it)).collect();
+    let peers = running.engine.peers().into_iter().map(|peer| {
+        let member = members.get(&peer.addr);
+        Peer {
+            name: member.map(|(_, it)| it.member_info.name.clone()).unwrap_or_default(),
+            http: member.map(|(_, it)| it.member_info.http.clone()).unwrap_or_default(),
+            region: peer.region,
+            address: peer.addr.to_string(),
+            alive: peer.alive && member.is_none_or(|(id, _)| liveness.get(id) != Some(&false)),
+            trouble: member.is_none_or(|(_, it)| it.started.is_none()).then(troubles::of_joiner),
+            ..Peer::default()
+        }
+    });
+    peers.collect()
+}
+
 fn fleet_status(running: &Running, region: String, limits: Limits) -> Status {
     let (fleet_state, status) = (running.engine.fleet_state(), running.engine.status());
     let of_old_disks = member_warnings::of_old_disks(fleet_state, &status, limits);
@@ -186,24 +222,7 @@ fn fleet_status(running: &Running, region: String, limits: Limits) -> Status {
         Vec::from_iter(running.engine.awaits_proof().then(|| UNPROVEN.to_owned())),
     ]
     .concat();
-    let members: HashMap<_, _> =
-        fleet_state.members().map(|it| (it.1.member_info.address, it)).collect();
-    // A node that is behind itself may only have yet to apply a peer's reports.
-    let is_current = status.behind <= Peer::BEHIND;
-    let unreported = |id| if is_current { running.backlogs.unreported(id) } else { 0 };
-    let liveness = running.liveness();
-    let peers = status.peers.into_iter().map(|peer| {
-        let member = members.get(&peer.addr);
-        Peer {
-            name: member.map(|(_, it)| it.member_info.name.clone()).unwrap_or_default(),
-            http: member.map(|(_, it)| it.member_info.http.clone()).unwrap_or_default(),
-            region: peer.region,
-            address: peer.addr.to_string(),
-            alive: peer.alive && member.is_none_or(|(id, _)| liveness.get(id) != Some(&false)),
-            behind: member.map_or(0, |(id, it)| it.report().behind.saturating_add(unreported(*id))),
-        }
-    });
-    let mut peers: Vec<_> = peers.collect();
+    let mut peers = peers(running);
     peers.sort_by(|a, b| by_name(&a.name).cmp(&by_name(&b.name)));
     let holders = status.holding_back.iter().filter_map(|(id, _)| fleet_state.member(*id));
     Status {
@@ -225,6 +244,7 @@ fn fleet_status(running: &Running, region: String, limits: Limits) -> Status {
         prune_point: fleet_state.prune_point(),
         pruning_held_by: holders.map(|member| member.member_info.name.clone()).collect(),
         backlog: status.behind,
+        behind: troubles::behind(running),
         regions: regions(region, &peers, [&running.lag, &running.report_lag]),
         peers,
         lag: running.lag.history(),
@@ -238,7 +258,7 @@ fn fleet_status(running: &Running, region: String, limits: Limits) -> Status {
     }
 }
 
-const UNPROVEN: &str = "this node's disk could be an old image, as could those of all the peers that it has reached since its machine booted, so it counts as no copy of a strict write; let it reach the rest of the fleet, or if a voter is gone for good, retire that with --force";
+const UNPROVEN: &str = "this node's disk could be an old image, as could those of all the peers that it has reached since its machine booted, so it counts as no copy of a strict write; let it reach the rest of the fleet, or start an empty node in the place of each voter that is gone for good";
 
 const OLD_VOTES: &str = "this voter's disk could be an old image, and no other voter can vouch for it, so joins, schema changes and pruning wait; if the fleet has no members but those listed here, start this node once with --trust-disk, and otherwise let it reach them";
 
@@ -258,11 +278,11 @@ fn regions(own: String, peers: &[Peer], meters: [&LagMeter; 2]) -> Vec<Region> {
         let (nodes, up) = regions.entry(peer.region.clone()).or_default();
         (*nodes, *up) = (*nodes + 1, *up + u64::from(peer.alive));
     }
-    let region = |(name, (nodes, up)): (String, _)| Region {
-        lag_ms: meters.iter().find_map(|it| it.mean_ms_from(&name)).filter(|_| up > 0),
-        name,
-        nodes,
-        up,
+    let region = |(name, (nodes, up)): (String, _)| {
+        // Of two from one window, the last counts, which is that of writes.
+        let means = meters.iter().rev().filter_map(|it| it.mean_ms_from(&name));
+        let (lag_ms, lag_at) = means.max_by_key(|(_, at)| *at).filter(|_| up > 0).unzip();
+        Region { name, nodes, up, lag_ms, lag_at }
     };
     regions.into_iter().map(region).collect()
 }

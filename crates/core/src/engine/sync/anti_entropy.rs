@@ -142,6 +142,12 @@ impl AntiEntropy {
         lacked.max().unwrap_or(0).saturating_add(inbox.count_with_writer() as u64)
     }
 
+    /// The latest transaction of each origin, in each summary that has come since this time.
+    pub fn shown_since(&self, since: Micros) -> impl Iterator<Item = TxnId> {
+        let views = self.views.values().filter(move |view| view.seen_at >= since);
+        views.flat_map(|it| &it.summary.held).map(|&(origin, version)| TxnId { origin, version })
+    }
+
     /// Whether a peer that answers clients lately showed that it lacks this transaction.
     pub fn is_lacked(&self, now: Micros, id: TxnId) -> bool {
         self.views.values().any(|View { summary, seen_at, .. }| {

@@ -3,6 +3,7 @@
 //! Start-up decides which peers to trust. This module gets only their version vectors.
 
 pub(super) mod anti_entropy;
+pub(super) mod arrears;
 mod feeds;
 mod fetchers;
 mod forecast;

@@ -128,6 +128,17 @@ fn a_hung_engine_fires_alerts() {
 
 #[test]
 #[ignore = "needs prometheus on PATH"]
+fn a_node_that_is_behind_fires_an_alert_with_the_cause() {
+    let fleet = TestFleet::up(2, 2);
+    let prometheus = Prometheus::hurried(&fleet);
+    super::troubles::set_wan(&fleet, super::troubles::THIN_MBIT);
+    super::troubles::write_much(&fleet.n(0));
+    let alert = "ALERTS{alertname='MeshrowBehind', instance='n1', cause='large_transaction'}";
+    eventually("it fires", || !prometheus.query(alert).is_empty());
+}
+
+#[test]
+#[ignore = "needs prometheus on PATH"]
 fn a_partition_and_the_writes_that_it_strands_fire_alerts() {
     let fleet = crate::stranded::with_n2_cut_off();
     let prometheus = Prometheus::hurried(&fleet);

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
 use crate::grants::{As, TAIL, node_with_tokens};
-use crate::harness::{TestFleet, eventually, numbers};
+use crate::harness::{Reply, TestFleet, eventually, numbers};
 use crate::verdict::Hung;
 
 /// Gives the text that is too small to read, or runs off the screen.
@@ -18,7 +18,7 @@ const UNREADABLE: &str = "[...document.body.querySelectorAll('*')].filter(it => 
 }).map(it => it.textContent)";
 
 /// One tab of Chromium, driven through its debugging pipe.
-struct Browser {
+pub struct Browser {
     child: Child,
     replies: BufReader<ChildStdout>,
     session: Option<Value>,
@@ -26,7 +26,7 @@ struct Browser {
 }
 
 impl Browser {
-    fn open(url: &str) -> Self {
+    pub fn open(url: &str) -> Self {
         let (profile, mut shell) = (tempfile::tempdir().unwrap(), Command::new("sh"));
         let line = "exec chromium --headless --disable-gpu --disable-quic --no-first-run --disable-sync \
                     --disable-background-networking --disable-component-update --remote-debugging-pipe \
@@ -59,17 +59,17 @@ impl Browser {
         messages.find(|message| message["id"] == 1).unwrap()["result"].take()
     }
 
-    fn visit(&mut self, url: &str) {
+    pub fn visit(&mut self, url: &str) {
         self.call("Page.navigate", json!({"url": url}));
     }
 
-    fn run(&mut self, script: &str) -> Value {
+    pub fn run(&mut self, script: &str) -> Value {
         self.call("Runtime.evaluate", json!({"expression": script, "returnByValue": true}))["result"]["value"].take()
     }
 
     /// Waits for these words, checks the layout on a desktop and on a phone, and gives all the text.
     #[track_caller]
-    fn shows(&mut self, state: &str, words: &[&str]) -> String {
+    pub fn shows(&mut self, state: &str, words: &[&str]) -> String {
         let mut text = String::new();
         eventually(&format!("the page shows {words:?}"), || {
             text = self.run("document.body.innerText").as_str().unwrap_or_default().into();
@@ -154,6 +154,9 @@ fn the_page_of_a_node_whose_engine_hangs_does_not_vouch_for_the_fleet() {
 fn a_token_opens_the_page_from_either_field_and_shows_only_its_tables() {
     let (node, _dir) = node_with_tokens();
     node.http.get("/").refused(401, "unauthorized", "as the password");
+    let refused = ureq::get(&node.http.url).header("accept", "text/html").config();
+    let refused = Reply::of(refused.http_status_as_error(false).build().call());
+    assert!(refused.status == 401 && refused.body.starts_with("This page needs a valid token"));
     let url = |credentials: String| node.http.url.replace("//", &format!("//{credentials}@"));
     let mut browser = Browser::open(&url(format!("anyone:proxy{TAIL}")));
     assert!(!browser.shows("limited", &["routes\t1\t"]).contains("certs"));

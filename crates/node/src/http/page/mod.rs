@@ -4,7 +4,7 @@ mod chart;
 mod verdicts;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use meshrow_api::words::{ago, size, span};
+use meshrow_api::words::{ago, seconds_since, size, span};
 use meshrow_api::{Peer, Region, Status};
 
 use crate::node::Sizes;
@@ -15,6 +15,8 @@ pub(super) const POLICY: &str = "default-src 'none'; script-src 'self'; connect-
 pub(super) const SCRIPT: &str = include_str!("refresh.js");
 /// In a larger fleet, a node is a dot.
 const MAX_NAMED_PEERS: usize = 60;
+/// A region's lag is shown with its age from then on.
+const OLD_LAG_SECONDS: u64 = 20;
 const MAX_TABLES: usize = 50;
 
 pub(super) fn render(status: &Status, sizes: Option<&Sizes>) -> String {
@@ -36,10 +38,10 @@ pub(super) fn render(status: &Status, sizes: Option<&Sizes>) -> String {
                 section #verdicts { (verdicts::verdicts(status)) }
                 section #notes { (verdicts::notes(status)) }
                 dl #figures { (figures(status)) }
+                section #lag { h2 { "Lag into this node" } (chart::lag(&status.lag)) }
                 @if status.following.is_none() {
-                    section #lag { h2 { "Lag into this node" } (chart::lag(&status.lag)) }
                     section #regions {
-                        h2 { "Regions" small { "with the mean lag from each to this node" } }
+                        h2 { "Regions" small { (status.regions.len()) " in all, with the mean lag from each to this node" } }
                         div.regions { @for region in &status.regions { (tile(region, status)) } }
                     }
                 }
@@ -86,6 +88,9 @@ fn figures(status: &Status) -> Markup {
         (true, ..) => {
             ("lag".into(), stale.as_ref().map_or("unknown".into(), |it| format!("up to {it}")))
         }
+        _ if let Some(behind) = status.behind => {
+            ("lag".into(), format!("over {}", span(behind.seconds)))
+        }
         (_, Some(lag), _) => (format!("p99 lag, {}", ago(lag.at)), millis(lag.p99_ms)),
         (_, _, Some(lag)) => (format!("idle lag, {}", ago(lag.at)), millis(lag.p99_ms)),
         _ => ("p99 lag".into(), "–".into()),
@@ -118,18 +123,21 @@ fn figures(status: &Status) -> Markup {
 }
 
 fn tile(region: &Region, status: &Status) -> Markup {
-    let look = |peer: &Peer| match peer {
-        Peer { alive: false, .. } => ("bad", "down or cut off"),
-        _ if peer.is_behind() => ("slow", "behind"),
-        _ => ("good", "up"),
+    let look = |peer: &Peer| match peer.complaint() {
+        Some(complaint) => (if peer.alive { "slow" } else { "bad" }, complaint),
+        None => ("good", "up".into()),
     };
+    let old_lag_at = region.lag_at.filter(|at| seconds_since(*at) >= OLD_LAG_SECONDS);
     let is_named = status.peers.len() <= MAX_NAMED_PEERS;
     // A peer may have said anything.
     let is_web = |url: &&String| url.starts_with("http://") || url.starts_with("https://");
     html! {
         div.region.bad[region.up == 0] {
             b { @if region.name.is_empty() { "no region" } @else { (region.name) } }
-            small { @if let Some(ms) = region.lag_ms { (millis(ms.round() as u64)) } }
+            small {
+                @if let Some(ms) = region.lag_ms { (millis(ms.round() as u64)) }
+                @if let Some(at) = old_lag_at { ", " (ago(at)) }
+            }
             div {
                 @if region.name == status.region {
                     span title={ (status.name) ": this node" } { i.me {} @if is_named { (status.name) } }

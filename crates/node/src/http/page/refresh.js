@@ -1,5 +1,6 @@
-// Keeps the status page current. It replaces only the parts that have changed, leaves alone any but
-// the verdicts in which text is selected, and goes on trying while the node does not answer.
+// Keeps the status page current. It replaces only the parts that have changed, and goes on trying
+// while the node does not answer. A part in which text is selected waits and says so, unless it is
+// the verdicts.
 
 const EVERY_MS = 2000;
 const LATE_MS = 2000;
@@ -28,9 +29,16 @@ function show(fresh) {
   for (const part of fresh.querySelectorAll("body > [id]")) {
     const old = document.getElementById(part.id);
     const isSelected = old && selection?.type === "Range" && selection.containsNode(old, true);
-    if (old && (!isSelected || part.id === "verdicts") && !old.isEqualNode(part)) {
-      old.replaceWith(part);
+    if (!old || old.isEqualNode(part)) {
+      continue;
     }
+    if (isSelected && part.id !== "verdicts") {
+      old.classList.add("held");
+      continue;
+    }
+    const focused = [...old.querySelectorAll("a")].findIndex((it) => it === document.activeElement);
+    old.replaceWith(part);
+    part.querySelectorAll("a")[focused]?.focus({ preventScroll: true });
   }
   document.title = fresh.title;
 }

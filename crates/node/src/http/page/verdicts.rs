@@ -1,11 +1,13 @@
 //! One verdict on this node and one on its fleet, and what needs attention.
 
 use maud::{Markup, html};
-use meshrow_api::words::{count, span};
-use meshrow_api::{Following, State, Status};
+use meshrow_api::words::count;
+use meshrow_api::{Following, Peer, State, Status};
 
 /// A longer list would push the rest off the screen.
 const MAX_NAMES: usize = 40;
+
+const MAX_COMPLAINTS: usize = 10;
 
 type Verdict = (&'static str, String);
 
@@ -20,21 +22,27 @@ pub(super) fn verdicts(status: &Status) -> Markup {
                 p.note.(tone) { b { (subject) } (text) }
             }
         }
+        (complaints(status))
+    }
+}
+
+fn complaints(status: &Status) -> Markup {
+    let (up, down): (Vec<_>, Vec<_>) = status.complaints().into_iter().partition(|it| it.0.alive);
+    let named = |(peer, complaint): &(&Peer, String)| format!("{} ({complaint})", peer.label());
+    let down = Vec::from_iter(down.iter().map(named));
+    let (shown, rest) = up.split_at(up.len().min(MAX_COMPLAINTS));
+    let rest = Vec::from_iter(rest.iter().map(|(peer, _)| peer.label().to_owned()));
+    html! {
+        @if !down.is_empty() { p.note.bad { b { "Down or cut off" } (listed(&down)) } }
+        @for (peer, complaint) in shown { p.note.slow { b { (peer.label()) } (complaint) } }
+        @if !rest.is_empty() { p.note.slow { b { "Also behind or not ready" } (listed(&rest)) } }
     }
 }
 
 pub(super) fn notes(status: &Status) -> Markup {
-    let down = status.peers.iter().filter(|peer| !peer.alive).map(|peer| peer.label().to_owned());
-    let behind = status.peers.iter().filter(|peer| peer.is_behind());
-    let behind = behind.map(|peer| format!("{} ({})", peer.label(), peer.behind));
-    let lists = [
-        ("bad", "Down or cut off", down.collect()),
-        ("slow", "Behind, by transactions", behind.collect()),
-        ("slow", "Holding back pruning", status.pruning_held_by.clone()),
-    ];
     html! {
-        @for (tone, label, names) in lists.iter().filter(|list| !list.2.is_empty()) {
-            p.note.(tone) { b { (label) } (listed(names)) }
+        @if !status.pruning_held_by.is_empty() {
+            p.note.slow { b { "Holding back pruning" } (listed(&status.pruning_held_by)) }
         }
         @for warning in &status.warnings { p.note.slow { (without_force(warning, status)) } }
         @if let Some(snapshot) = &status.snapshot {
@@ -59,16 +67,12 @@ fn of_node(status: &Status) -> Verdict {
         _ if status.view_age_seconds.is_some() => {
             ("bad", "Its engine does not answer, so it exchanges no writes".into())
         }
-        _ if status.is_stale() || status.state == State::Alone => {
-            let since = status.stale_seconds.map_or("since before it started".into(), |it| {
-                format!("of the last {}", span(it.ceil() as u64))
-            });
-            ("slow", format!("Answers clients, but may lack other nodes' writes {since}"))
+        _ if let Some(shortfall) = status.shortfall() => {
+            ("slow", format!("Answers clients, but {shortfall}"))
         }
-        _ if status.peers.iter().any(|peer| !peer.alive) => (
+        _ if let Some(ms) = status.high_lag_ms() => (
             "slow",
-            "Keeps up with most voters, but may lack writes of the nodes that it cannot reach"
-                .into(),
+            format!("Answers clients, but writes take up to {} to reach it", super::millis(ms)),
         ),
         _ if !status.warnings.is_empty() => (
             "slow",
@@ -96,7 +100,10 @@ fn of_link(following: &Following) -> Verdict {
 fn of_fleet(status: &Status) -> Verdict {
     let nodes = 1 + status.peers.len();
     let down = status.peers.iter().filter(|peer| !peer.alive).count();
-    let behind = status.peers.iter().filter(|peer| peer.is_behind()).count();
+    let behind = status.peers.iter().filter(|peer| peer.is_behind()).count()
+        + usize::from(status.behind.is_some());
+    let unready = status.peers.iter().filter(|peer| peer.is_unready()).count()
+        + usize::from(!status.state.is_healthy());
     let cut_off = status.regions.iter().filter(|it| it.up == 0 && !it.name.is_empty());
     let cut_off = Vec::from_iter(cut_off.map(|it| it.name.clone()));
     match () {
@@ -115,15 +122,19 @@ fn of_fleet(status: &Status) -> Verdict {
         ),
         () if down > 0 => ("bad", format!("{down} of {nodes} nodes cannot be reached from here")),
         () if status.has_forked => ("bad", "Has forked, and this page shows only one side".into()),
-        () if status.is_stale() => {
-            ("slow", "No node is known to be down, but this view is stale".into())
-        }
-        () if status.peers.iter().any(|peer| peer.name.is_empty()) => {
-            ("slow", "Has a node that is no member yet, and so answers no clients".into())
+        () if unready > 0 => {
+            ("slow", format!("Has {unready} of {nodes} nodes not ready for clients"))
         }
         () if behind > 0 => {
             ("slow", format!("All nodes answer their peers, with {behind} of {nodes} behind"))
         }
+        () if status.is_stale() => {
+            ("slow", "No node is known to be down, but this view is stale".into())
+        }
+        () if !status.knows_troubles => (
+            "slow",
+            "No node is known to be down, but this one cannot tell if any is behind".into(),
+        ),
         () if nodes == 1 => ("good", "Has only this node".into()),
         () => ("good", format!("All {nodes} nodes answer their peers")),
     }

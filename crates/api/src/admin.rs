@@ -351,6 +351,9 @@ pub struct Verify {
     /// Every member answered, and all hold the same contents.
     pub identical: bool,
     pub nodes: Vec<VerifiedNode>,
+    /// The members that the request left out. Nothing is known of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<String>,
 }
 
 /// One member's part in a [`Verify`].

@@ -5,7 +5,7 @@ use meshrow_api::{
     StrandedOutcome, Verify,
 };
 
-use crate::client::{PROMPT, SLOW, flag};
+use crate::client::{list, PROMPT, SLOW, flag};
 use crate::{Backup, Client, Error};
 
 impl Client {
@@ -26,7 +26,13 @@ impl Client {
 
     /// Scans and compares every member's contents.
     pub async fn verify(&self) -> Result<Verify, Error> {
-        self.get("verify", SLOW).await
+        self.verify_except(&[], &[]).await
+    }
+
+    /// The same, without these members, and without those in these regions.
+    pub async fn verify_except(&self, members: &[String], regions: &[String]) -> Result<Verify, Error> {
+        let settings = [list("except", members), list("except_region", regions)];
+        self.call(self.http.get(self.url(&["verify"], &settings)), SLOW).await
     }
 
     /// Has every member take this one's rows of a table, where its own differ, and serve it again.

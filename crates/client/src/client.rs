@@ -73,6 +73,8 @@ pub struct WaitOptions {
     pub share: Option<f64>,
     /// The names of members that do not count.
     pub except: Vec<String>,
+    /// The regions whose members do not count.
+    pub except_regions: Vec<String>,
     /// In place of the node's time limit.
     pub timeout: Option<Duration>,
 }
@@ -320,7 +322,8 @@ impl Client {
         let settings = [
             ("token", Some(token.to_owned())),
             ("share", options.share.map(|share| share.to_string())),
-            ("except", (!options.except.is_empty()).then(|| options.except.join(","))),
+            list("except", &options.except),
+            list("except_region", &options.except_regions),
             timeout_setting(options.timeout),
         ];
         let request = self.http.get(self.url(&["wait"], &settings));
@@ -412,6 +415,10 @@ fn keyed(request: RequestBuilder, key: Option<&str>) -> RequestBuilder {
 
 pub(crate) fn flag(name: &str, set: bool) -> (&str, Option<String>) {
     (name, set.then(|| "true".to_owned()))
+}
+
+pub(crate) fn list(name: &'static str, values: &[String]) -> (&'static str, Option<String>) {
+    (name, (!values.is_empty()).then(|| values.join(",")))
 }
 
 pub(crate) fn timeout_setting(timeout: Option<Duration>) -> (&'static str, Option<String>) {

@@ -10,6 +10,7 @@ mod compact;
 mod completions;
 mod destination;
 mod dump;
+mod except;
 mod exec;
 mod fleet;
 mod follow;

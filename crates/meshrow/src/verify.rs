@@ -6,6 +6,7 @@ use anyhow::ensure;
 use meshrow_client::api::words::count;
 use meshrow_client::api::{VerifiedNode, Verify};
 
+use crate::except::Except;
 use crate::output::{Format, Printer, print_json};
 use crate::target::Target;
 use crate::terminal::say;
@@ -17,6 +18,8 @@ pub struct Args {
     /// Scan again for up to this long while nodes differ or do not answer
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
+    #[command(flatten)]
+    except: Except,
     /// Print every node's row counts and hashes as JSON
     #[arg(long)]
     json: bool,
@@ -27,10 +30,11 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
     args.target.run(async |client| {
-        let mut verdict = client.verify().await?;
+        let verify = || client.verify_except(&args.except.members, &args.except.regions);
+        let mut verdict = verify().await?;
         while !verdict.identical && Instant::now() < deadline {
             tokio::time::sleep(PAUSE_BETWEEN_SCANS).await;
-            verdict = client.verify().await?;
+            verdict = verify().await?;
         }
         let printed = if args.json { print_json(&verdict) } else { print(&verdict) };
         // The verdict decides the exit code even if nobody read the output.
@@ -62,8 +66,12 @@ fn print(verdict: &Verify) -> anyhow::Result<()> {
         return Ok(printer.finish(verdict.nodes.iter().filter_map(row))?);
     }
     let digest = verdict.nodes.iter().find_map(|node| node.digest.clone()).unwrap_or_default();
+    let left_out = match verdict.left_out.len() as u64 {
+        0 => String::new(),
+        members => format!(" ({} left out)", count(members, "member")),
+    };
     say(format!(
-        "identical on {}: {}, {}",
+        "identical on {}{left_out}: {}, {}",
         count(verdict.nodes.len() as u64, "node"),
         count(digest.tables.len() as u64, "table"),
         count(digest.tables.values().map(|table| table.rows).sum(), "row")

@@ -6,6 +6,7 @@ use anyhow::bail;
 use meshrow_client::WaitOptions;
 use meshrow_client::api::words::{count, share};
 
+use crate::except::Except;
 use crate::output::print_json;
 use crate::target::{Target, parse_seconds};
 use crate::terminal::say;
@@ -17,9 +18,8 @@ pub struct Args {
     /// The part of the members that is enough, such as 99%
     #[arg(long, default_value = "100%", value_parser = parse_share)]
     share: f64,
-    /// Members that do not count, by name or id
-    #[arg(long, value_name = "MEMBER", value_delimiter = ',')]
-    except: Vec<String>,
+    #[command(flatten)]
+    except: Except,
     /// Give up after this long, and name the members that are missing [default: 30]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
@@ -35,8 +35,12 @@ fn parse_share(text: &str) -> Result<f64, &'static str> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let options =
-        WaitOptions { share: Some(args.share), except: args.except, timeout: args.timeout };
+    let options = WaitOptions {
+        share: Some(args.share),
+        except: args.except.members,
+        except_regions: args.except.regions,
+        timeout: args.timeout,
+    };
     args.target.run(async |client| {
         let waited = client.wait_with(&args.token, &options).await?;
         if args.json {

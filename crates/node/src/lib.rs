@@ -53,7 +53,7 @@ pub use follower::{Follow, Order, READ_ONLY};
 pub use listen::{Arrival, keep_place};
 pub use meshrow_disk::{Reading, check_backup};
 pub use meshrow_store::{Caller, Role};
-pub use node::{Node, ReadOptions, StoppedLast, UndoOptions, WaitOptions, WriteOptions};
+pub use node::{Except, Node, ReadOptions, StoppedLast, UndoOptions, WaitOptions, WriteOptions};
 pub use requests::RequestKind;
 pub use restore::restore_as_new_fleet;
 pub use run::{init, init_from_existing, restore, run};

@@ -220,3 +220,26 @@ fn every_route_refuses_a_parameter_that_it_does_not_know() {
     node.get("/v1/health?max-stale=2").refused(400, "bad_request", "max_stale");
     node.get("/v1/health?gaps=10&max_queue=100").ok();
 }
+
+#[test]
+fn wait_and_verify_leave_out_a_region_that_is_away() {
+    let fleet = TestFleet::up(4, 2);
+    let (node, region) = (fleet.n(0), fleet.node("n1").unwrap().region);
+    eventually("it knows all", || node.members().len() == 4);
+    fleet.kill("n1,n3").unwrap();
+    let token = node.write("INSERT INTO items VALUES (1, 0)").token();
+    let run = |args: &[&str]| {
+        let mut command = std::process::Command::new(crate::harness::BINARY);
+        let flags = ["--url", &node.url, "--except-region", &region];
+        let output = command.args(args).args(flags).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let waited = run(&["wait", &token, "--timeout", "90"]);
+    assert!(waited.starts_with("2 of 2 members can read it"), "{waited}");
+    let verified = run(&["verify"]);
+    assert!(verified.starts_with("identical on 2 nodes (2 members left out)"), "{verified}");
+    let reply = node.get(&format!("/v1/verify?except_region={region}&except=n2")).ok();
+    assert_eq!(reply["left_out"], serde_json::json!(["n1", "n2", "n3"]));
+    node.get("/v1/verify?except_region=mars").refused(400, "bad_request", "not a member's region");
+    assert!(run(&["verify", "--except", "n0,n2"]).contains("leaves out every member"));
+}

@@ -8,6 +8,8 @@ use axum::http::Uri;
 use meshrow_api::{ApiError, Code, words};
 use meshrow_core::token::Token;
 
+use crate::Except;
+
 pub(super) struct Params<'a>(Vec<(Cow<'a, str>, Cow<'a, str>)>);
 
 impl<'a> Params<'a> {
@@ -69,6 +71,11 @@ impl<'a> Params<'a> {
 
     pub fn share(&self) -> Result<Option<f64>, ApiError> {
         self.get("share", "a fraction above 0 and up to 1, or a percentage", words::share)
+    }
+
+    pub fn except(&self) -> Except {
+        let names = |parameter| self.list(parameter).map(str::to_owned).collect();
+        Except { members: names("except"), regions: names("except_region") }
     }
 
     pub fn token(&self) -> Result<Token, ApiError> {

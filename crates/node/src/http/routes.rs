@@ -223,10 +223,10 @@ async fn health(State(app): State<App>, uri: Uri) -> Reply {
 }
 
 async fn wait(State(app): State<App>, uri: Uri) -> Reply {
-    let params = Params::of(&uri, &["token", "share", "except", "timeout"])?;
+    let params = Params::of(&uri, &["token", "share", "except", "except_region", "timeout"])?;
     let options = WaitOptions {
         share: params.share()?.unwrap_or(1.0),
-        except: params.list("except").map(str::to_owned).collect(),
+        except: params.except(),
         timeout: params.timeout()?,
     };
     let waited = app.node.wait(params.token()?, options).await?;
@@ -282,7 +282,8 @@ async fn digest(State(app): State<App>, Extension(caller): Who) -> Reply {
 }
 
 async fn verify(State(app): State<App>, uri: Uri) -> Reply {
-    Ok(json(&app.node.verify(Params::of(&uri, &["timeout"])?.timeout()?).await?))
+    let params = Params::of(&uri, &["except", "except_region", "timeout"])?;
+    Ok(json(&app.node.verify(&params.except(), params.timeout()?).await?))
 }
 
 async fn choose(

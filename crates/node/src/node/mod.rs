@@ -9,6 +9,7 @@ mod choice;
 mod decree;
 mod distances;
 mod eviction;
+mod except;
 mod figures;
 mod following;
 mod handover;
@@ -53,6 +54,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+pub use self::except::Except;
 pub(crate) use self::figures::Sizes;
 pub use self::handover::StoppedLast;
 pub use self::history::UndoOptions;

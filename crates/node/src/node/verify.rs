@@ -8,7 +8,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use super::status::by_name;
-use super::{Node, Urgency, allowed};
+use super::{Except, Node, Urgency, allowed};
 
 const VERIFY_TIME: Duration = Duration::from_secs(600);
 
@@ -33,13 +33,22 @@ impl Node {
     }
 
     /// Scans every member's contents, and names those that differ from the most common.
-    pub async fn verify(&self, timeout: Option<Duration>) -> Result<Verify, ApiError> {
+    pub async fn verify(
+        &self,
+        except: &Except,
+        timeout: Option<Duration>,
+    ) -> Result<Verify, ApiError> {
         self.readers()?;
         let deadline = Instant::now() + allowed(timeout, VERIFY_TIME);
-        let members: Vec<_> = self.0.disk.with_fleet_state(|fleet_state| {
+        let left_out = self.left_out(except)?;
+        let mut members: Vec<_> = self.0.disk.with_fleet_state(|fleet_state| {
             fleet_state.members().map(|(id, member)| (id, member.member_info.clone())).collect()
         });
-        let other_side = self.other_side().await;
+        let mut other_side = self.other_side().await;
+        other_side.retain(|id, _| !left_out.contains(id));
+        let left_out = members.extract_if(.., |(id, _)| left_out.contains(id));
+        let mut left_out = Vec::from_iter(left_out.map(|(_, it)| it.name));
+        left_out.sort_by(|a, b| by_name(a).cmp(&by_name(b)));
         let mut answers = JoinSet::new();
         for (id, member_info) in
             members.iter().filter(|(id, _)| !other_side.contains_key(id)).cloned()
@@ -67,7 +76,8 @@ impl Node {
                 ..VerifiedNode::default()
             }
         });
-        Ok(compare(answers.join_all().await.into_iter().chain(forked).collect()))
+        let nodes = answers.join_all().await.into_iter().chain(forked).collect();
+        Ok(Verify { left_out, ..compare(nodes) })
     }
 
     pub(super) async fn own_digest(&self) -> Result<Digest, String> {
@@ -102,7 +112,7 @@ fn compare(mut nodes: Vec<VerifiedNode>) -> Verify {
         node.differs = schema.into_iter().chain(tables.cloned()).collect();
     }
     let identical = nodes.iter().all(|node| node.digest.is_some() && node.differs.is_empty());
-    Verify { identical, nodes }
+    Verify { identical, nodes, left_out: Vec::new() }
 }
 
 #[cfg(test)]

@@ -1,6 +1,5 @@
 //! How far a write has spread, and how far behind the fleet this node may be.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,7 +11,7 @@ use meshrow_disk::Reading;
 use tokio::sync::Semaphore;
 
 use super::status::by_name;
-use super::{Node, allowed};
+use super::{Except, Node, allowed};
 
 const WAIT_TIME: Duration = Duration::from_secs(30);
 const MAX_WAITS: usize = 1024;
@@ -31,8 +30,7 @@ impl Default for Waits {
 pub struct WaitOptions {
     /// The part of the members that must hold the write, above 0 and up to 1.
     pub share: f64,
-    /// The names or ids of members that do not count.
-    pub except: BTreeSet<String>,
+    pub except: Except,
     pub timeout: Option<Duration>,
 }
 
@@ -41,8 +39,10 @@ impl Node {
     pub async fn wait(&self, token: Token, options: WaitOptions) -> Result<Waited, ApiError> {
         let (started, WaitOptions { share, except, timeout }) = (Instant::now(), options);
         self.readers()?;
+        // A name also leaves out a member that takes it meanwhile.
+        let ids = self.left_out(&except)?.into_iter().map(|id| id.to_string());
+        let except = ids.chain(except.members).collect();
         let goal = Goal { token, millionths: ((share * 1e6).round() as u32).max(1), except };
-        self.check_except(&goal)?;
         self.check_age(&goal.token)?;
         let _slot = self.0.waits.0.try_acquire().map_err(|_| {
             ApiError::new(Code::Overloaded, format!("{MAX_WAITS} waits are running already"))
@@ -82,28 +82,6 @@ impl Node {
         let message = "the token is too old: nodes have restarted so often since that the fleet \
                        no longer knows whether it kept those writes. Read without it";
         Err(ApiError::new(Code::TokenExpired, message))
-    }
-
-    /// A misspelt name must not pass for a member that was left out.
-    fn check_except(&self, goal: &Goal) -> Result<(), ApiError> {
-        let mistake = self.0.disk.with_fleet_state(|fleet_state| {
-            let is_known = |who: &String| {
-                fleet_state
-                    .unretired()
-                    .any(|(id, it)| it.member_info.name == *who || id.to_string() == *who)
-            };
-            match goal.except.iter().find(|who| !is_known(who)) {
-                Some(name) => Some(format!("`except` names {name:?}, which is not a member")),
-                None if fleet_state
-                    .members()
-                    .all(|(id, it)| goal.leaves_out(id, &it.member_info.name)) =>
-                {
-                    Some("`except` leaves out every member".into())
-                }
-                None => None,
-            }
-        });
-        mistake.map_or(Ok(()), |mistake| Err(ApiError::new(Code::BadRequest, mistake)))
     }
 
     /// Call it before a client reads, for [`read_token`](Self::read_token).

@@ -2,6 +2,7 @@
 //!
 //! Statements, query events and write replies have Corrosion's shapes, with fields added.
 
+mod activity;
 mod admin;
 mod history;
 mod lease;
@@ -10,6 +11,7 @@ mod trouble;
 pub mod words;
 mod write;
 
+pub use activity::*;
 pub use admin::*;
 pub use history::*;
 pub use lease::{LeaseReply, LeaseRequest};

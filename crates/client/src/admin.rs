@@ -5,7 +5,7 @@ use meshrow_api::{
     StrandedOutcome, Verify,
 };
 
-use crate::client::{list, PROMPT, SLOW, flag};
+use crate::client::{PROMPT, SLOW, flag, list};
 use crate::{Backup, Client, Error};
 
 impl Client {
@@ -19,6 +19,17 @@ impl Client {
         self.get("status", PROMPT).await
     }
 
+    /// The queries, streams and sessions on this node that the access token may see.
+    pub async fn activity(&self) -> Result<meshrow_api::Activities, Error> {
+        self.get("activity", PROMPT).await
+    }
+
+    /// Stops one of those. A session loses only the statement that it is running.
+    pub async fn cancel(&self, id: i32) -> Result<(), Error> {
+        let request = self.http.post(self.url(&["activity", &id.to_string(), "cancel"], &[]));
+        self.call::<serde::de::IgnoredAny>(request, PROMPT).await.map(drop)
+    }
+
     /// Scans this node's contents.
     pub async fn digest(&self) -> Result<Digest, Error> {
         self.get("digest", SLOW).await
@@ -30,7 +41,11 @@ impl Client {
     }
 
     /// The same, without these members, and without those in these regions.
-    pub async fn verify_except(&self, members: &[String], regions: &[String]) -> Result<Verify, Error> {
+    pub async fn verify_except(
+        &self,
+        members: &[String],
+        regions: &[String],
+    ) -> Result<Verify, Error> {
         let settings = [list("except", members), list("except_region", regions)];
         self.call(self.http.get(self.url(&["verify"], &settings)), SLOW).await
     }

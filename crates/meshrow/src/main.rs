@@ -1,5 +1,6 @@
 //! The `meshrow` command. Each subcommand lives in a module with an `Args` type and a `run`.
 
+mod activity;
 mod backup;
 mod bench;
 mod cell;
@@ -80,6 +81,8 @@ enum Command {
     Schema(schema::Args),
     /// Show a node's state
     Status(status::Args),
+    /// List a node's queries, streams and sessions, or cancel one
+    Activity(activity::Args),
     /// Scan every node's contents and name any that differ
     Verify(verify::Args),
     /// Settle a table whose rows differ between nodes, by choosing one node's
@@ -123,6 +126,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Changes(args) => terminal::while_read(changes::run(args)),
         Command::Schema(args) => schema::run(args),
         Command::Status(args) => status::run(args),
+        Command::Activity(args) => activity::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Choose(args) => choose::run(args),
         Command::Member(args) => member::run(args),

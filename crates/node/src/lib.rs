@@ -18,6 +18,7 @@
 //! | `secret`, `ticket` | Authenticating peers |
 
 mod access;
+mod activity;
 mod budget;
 mod certificate;
 mod clock;
@@ -47,6 +48,7 @@ mod vitals;
 mod writer_time;
 
 pub use access::{Access, AccessOptions};
+pub use activity::{Activities, Listed, Visitor};
 pub use budget::make_room_for_files;
 pub use config::{Config, LogFormat, Options};
 pub use follower::{Follow, Order, READ_ONLY};

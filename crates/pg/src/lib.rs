@@ -63,7 +63,7 @@ struct Server {
 /// Gives the task that serves PostgreSQL clients until the node stops.
 pub fn serve(node: Node, listener: TcpListener) -> anyhow::Result<impl Future<Output = ()>> {
     let mut reloads = node.reloads();
-    let door = Door::new(node.access())?;
+    let door = Door::new(&node)?;
     let server = Arc::new(Server { node, door, schemas: Schemas::default() });
     Ok(async move {
         let _vital = Vital("the PostgreSQL listener");

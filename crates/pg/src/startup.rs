@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
-use meshrow_api::ApiError;
-use meshrow_node::{Access, Caller, Node, Role, User, record};
+use meshrow_api::{ActivityKind, ApiError};
+use meshrow_node::{Access, Activities, Caller, Listed, Node, Role, User, Visitor, record};
 use meshrow_store::budget;
 use parking_lot::Mutex;
 use pgwire::api::auth::sasl::SASLAuthStartupHandler;
@@ -74,6 +74,7 @@ pub(crate) struct Admitted {
 pub(crate) struct Seat {
     pub pid: i32,
     pub signals: Arc<Signals>,
+    pub listed: Listed,
     sessions: Sessions,
 }
 
@@ -87,9 +88,18 @@ pub(crate) struct Door {
     /// Those that the last client met.
     terms: Mutex<Arc<Terms>>,
     salt: [u8; 16],
-    keys: Arc<RandomPidSecretKeyGenerator>,
+    keys: Arc<Keys>,
     sessions: Sessions,
     closed: AtomicBool,
+}
+
+/// A session's process id is its number among the node's activities.
+struct Keys(Activities, RandomPidSecretKeyGenerator);
+
+impl PidSecretKeyGenerator for Keys {
+    fn generate(&self, client: &dyn ClientInfo) -> (i32, SecretKey) {
+        (self.0.new_id(), self.1.generate(client).1)
+    }
 }
 
 /// The certificate and the passwords of one reading of the settings.
@@ -107,9 +117,10 @@ impl Terms {
 }
 
 impl Door {
-    pub fn new(access: Arc<Access>) -> anyhow::Result<Self> {
-        let (salt, (keys, sessions, closed)) = (random()?, Default::default());
-        Ok(Self { terms: Terms::new(access, salt).into(), salt, keys, sessions, closed })
+    pub fn new(node: &Node) -> anyhow::Result<Self> {
+        let (salt, (secrets, sessions, closed)) = (random()?, Default::default());
+        let keys = Arc::new(Keys(node.activities().clone(), secrets));
+        Ok(Self { terms: Terms::new(node.access(), salt).into(), salt, keys, sessions, closed })
     }
 
     fn terms(&self, node: &Node) -> Arc<Terms> {
@@ -207,7 +218,11 @@ impl Door {
                 signals
                     .closing
                     .fetch_or(self.closed.load(SeqCst) || signals.check_user().is_err(), SeqCst);
-                let seat = Seat { pid, signals, sessions: self.sessions.clone() };
+                let (visitor, own) = (Visitor { caller: &caller, address: from }, signals.clone());
+                let cancel = move || own.cancel.notify_waiters();
+                let listed = node.activities().add((pid, ActivityKind::Session), visitor, cancel);
+                listed.set_application(settings.application());
+                let seat = Seat { pid, signals, listed, sessions: self.sessions.clone() };
                 let parts = client.into_parts();
                 Some(Admitted { wire: Wire::new(parts.io, parts.read_buf), settings, caller, seat })
             }

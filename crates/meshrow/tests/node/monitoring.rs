@@ -1,5 +1,6 @@
 //! Metrics and the status page.
 
+mod activity;
 mod alerts;
 mod hops;
 mod page;

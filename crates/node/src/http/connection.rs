@@ -89,6 +89,10 @@ impl Connection {
         }
     }
 
+    pub fn address(&self) -> Option<std::net::SocketAddr> {
+        self.ends.as_ref().map(|ends| ends.client)
+    }
+
     pub fn is_closing(&self) -> bool {
         self.is_closing.load(Relaxed)
     }
@@ -204,8 +208,7 @@ impl Connection {
         self.has_asked.store(true, Relaxed);
         let (kind, began) = (RequestKind::of_path(request.uri().path()), Instant::now());
         let (access, is_public) = (self.node.access(), guard::is_public(&request));
-        let from = self.ends.as_ref().map(|ends| ends.client);
-        let on_wrong_token = || record::failed_login("http", from, None);
+        let on_wrong_token = || record::failed_login("http", self.address(), None);
         let (user, refusal) = match guard::admit(&access, &request, on_wrong_token) {
             Ok(user) => (user.inspect(|user| self.users.add(user)), None),
             Err(refusal) => (None, Some(*refusal)),

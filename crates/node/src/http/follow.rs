@@ -1,25 +1,26 @@
 //! The routes for followers, and those that a follower has itself.
 
-use std::convert::Infallible;
-
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use futures_util::{StreamExt, stream};
-use meshrow_api::{ApiError, Code};
+use meshrow_api::{ActivityKind, ApiError, Code};
 use meshrow_core::follow;
 
+use super::activity::{ACTIVITY, listed_body};
 use super::body;
+use super::queues::Ends;
 use super::reply::{self, Failure, Reply};
 use super::routes::{App, Who};
 use crate::follower::{Order, refusal};
-use crate::record;
+use crate::{Visitor, record};
 
 pub(super) const FOLLOW: &str = "/v1/follow";
 const BINARY: &str = "application/octet-stream";
 
 /// All other routes need a member.
-const OF_FOLLOWERS: [&str; 10] = [
+const OF_FOLLOWERS: [&str; 11] = [
+    ACTIVITY,
     "/v1/queries",
     "/v1/subscriptions",
     "/v1/updates",
@@ -41,6 +42,7 @@ pub(super) async fn refuse_member_routes(request: Request) -> Result<Request, Fa
 pub(super) async fn serve(
     State(App { node }): State<App>,
     Extension(caller): Who,
+    ends: Option<Extension<Ends>>,
     mut body: Body,
 ) -> Reply {
     let request = follow::decode(&body::read(&mut body, body::MAX_OTHER_BYTES).await?);
@@ -55,7 +57,8 @@ pub(super) async fn serve(
             crate::threads::note_follower();
             let runs =
                 stream::unfold(batches, async |mut it| Some((stream::iter(it.next().await?), it)));
-            Body::from_stream(runs.flatten().map(Ok::<_, Infallible>))
+            let visitor = Visitor { caller: &caller, address: ends.map(|it| it.client) };
+            listed_body((&node, visitor), (ActivityKind::Follower, ""), runs.flatten())
         }
     };
     Ok(reply::with_type(BINARY, body))

@@ -12,6 +12,7 @@ use headers::{Authorization, HeaderMapExt};
 use meshrow_api::{ApiError, Code};
 use meshrow_store::budget;
 
+use super::activity::ACTIVITY;
 use super::leases;
 use super::reply::{self, Failure};
 use crate::{Access, Role, User};
@@ -27,6 +28,7 @@ fn required_role(method: &Method, path: &str) -> Option<Role> {
         "/" | "/refresh.js" | "/metrics" | "/v1/status" | "/v1/members" => Some(Role::Metrics),
         "/v1/transactions" => Some(Role::Write),
         super::follow::FOLLOW => Some(Role::Read),
+        _ if path.starts_with(ACTIVITY) => Some(Role::Read),
         _ if path.starts_with(leases::LEASES) => Some(Role::Write),
         "/v1/verify" => Some(Role::Admin),
         _ if ["/v1/stranded", "/v1/backup", "/v1/undo"].iter().any(|it| path.starts_with(it)) => {
@@ -105,6 +107,8 @@ pub(super) fn lack_of_room<B>(full: Option<&ApiError>, request: &Request<B>) -> 
     let error = full.cloned().or_else(|| budget::check(0).err())?;
     match request.uri().path() {
         "/v1/health" => None,
+        // This is how an operator makes room.
+        path if path.starts_with(ACTIVITY) => None,
         // Its timer runs on, so a refusal could end a live agent's lease.
         path if leases::is_renewal(path) => None,
         "/v1/transactions" => Some(reply::of_write(Err(error))),

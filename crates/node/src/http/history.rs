@@ -1,20 +1,19 @@
 //! The routes of history, undo and the change feed.
 
-use std::convert::Infallible;
-
 use axum::Extension;
-use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::{Method, Uri};
-use meshrow_api::{ApiError, Code};
+use meshrow_api::{ActivityKind, ApiError, Code};
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_history::{Ages, Filter};
 
+use super::activity::listed_body;
 use super::body;
 use super::params::{Params, parse_token};
+use super::queues::address_of;
 use super::reply::{self, Reply, json};
 use super::routes::{App, Who};
-use crate::{UndoOptions, record};
+use crate::{UndoOptions, Visitor, record};
 
 const DEFAULT_LIMIT: usize = 50;
 
@@ -131,11 +130,14 @@ pub(super) async fn changes(
         }
         (given, posted) => given.or(posted).map(|text| text.parse()).transpose()?,
     };
-    let mut chunks = app.node.changes(from, &Vec::from_iter(params.all("table")), caller).await?;
-    let lines = futures_util::stream::poll_fn(move |cx| {
-        chunks.poll_recv(cx).map(|it| it.map(Ok::<_, Infallible>))
-    });
-    Ok(reply::with_type(reply::NDJSON, Body::from_stream(lines)))
+    let tables = Vec::from_iter(params.all("table"));
+    let mut chunks = app.node.changes(from, &tables, caller.clone()).await?;
+    let lines = futures_util::stream::poll_fn(move |cx| chunks.poll_recv(cx));
+    let note = if tables.is_empty() { "all tables".into() } else { tables.join(", ") };
+    let visitor = Visitor { caller: &caller, address: address_of(&head.extensions) };
+    let note = format!("-- changes to {note}");
+    let body = listed_body((&app.node, visitor), (ActivityKind::Feed, &note), lines);
+    Ok(reply::with_type(reply::NDJSON, body))
 }
 
 #[cfg(test)]

@@ -1,22 +1,21 @@
 //! The routes of live queries.
 
-use std::convert::Infallible;
-
 use axum::Extension;
-use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::{HeaderValue, Uri};
 use meshrow_api::{
-    ApiError, Code, INCREMENTAL_HEADER, QUERY_HASH_HEADER, QUERY_ID_HEADER, StreamPosition,
+    ActivityKind, ApiError, Code, INCREMENTAL_HEADER, QUERY_HASH_HEADER, QUERY_ID_HEADER,
+    StreamPosition,
 };
 use meshrow_live::{Listener, Start};
 
+use super::activity::listed_body;
 use super::body;
 use super::params::Params;
 use super::queues::Ends;
 use super::reply::{self, Reply};
 use super::routes::{App, Who};
-use crate::{Caller, ReadOptions};
+use crate::{Caller, ReadOptions, Visitor};
 
 /// The last two apply only to a request that has statements.
 const SETTINGS: [&str; 7] =
@@ -32,7 +31,9 @@ pub(super) async fn subscribe(
     let (statement, _room) = body::statement(body).await?;
     let params = Params::of(&head.uri, &SETTINGS)?;
     let options = options(caller, &params)?;
-    stream(&app, ends, &params, app.node.subscribe(statement, start(&params)?, &options)).await
+    let about = (&options.caller, statement.sql.clone());
+    let listening = app.node.subscribe(statement, start(&params)?, &options);
+    stream((&app, ends), about, &params, listening).await
 }
 
 pub(super) async fn subscribe_all(
@@ -46,7 +47,9 @@ pub(super) async fn subscribe_all(
     body::refuse_counts(&statements)?;
     let params = Params::of(&head.uri, &SETTINGS)?;
     let options = options(caller, &params)?;
-    stream(&app, ends, &params, app.node.subscribe_all(statements, start(&params)?, &options)).await
+    let about = (&options.caller, Vec::from_iter(statements.iter().map(|it| &*it.sql)).join("; "));
+    let listening = app.node.subscribe_all(statements, start(&params)?, &options);
+    stream((&app, ends), about, &params, listening).await
 }
 
 pub(super) async fn resume(
@@ -57,7 +60,8 @@ pub(super) async fn resume(
     uri: Uri,
 ) -> Reply {
     let params = Params::of(&uri, &SETTINGS[..5])?;
-    stream(&app, ends, &params, app.node.resume(&caller, &id, start(&params)?)).await
+    let about = (&caller, format!("-- resumes subscription {id}"));
+    stream((&app, ends), about, &params, app.node.resume(&caller, &id, start(&params)?)).await
 }
 
 pub(super) async fn position(
@@ -78,11 +82,13 @@ pub(super) async fn updates(
     uri: Uri,
 ) -> Reply {
     let params = Params::of(&uri, &["boundaries", "token"])?;
-    stream(&app, ends, &params, app.node.updates(&caller, &table, start(&params)?.boundaries)).await
+    let listening = app.node.updates(&caller, &table, start(&params)?.boundaries);
+    stream((&app, ends), (&caller, format!("-- updates to {table}")), &params, listening).await
 }
 
 fn options(caller: Caller, params: &Params<'_>) -> Result<ReadOptions, ApiError> {
-    Ok(ReadOptions { caller, after: params.after()?, timeout: params.timeout()?, time: None })
+    let (after, timeout) = (params.after()?, params.timeout()?);
+    Ok(ReadOptions { caller, after, timeout, ..ReadOptions::default() })
 }
 
 fn start(params: &Params<'_>) -> Result<Start, ApiError> {
@@ -96,8 +102,8 @@ fn start(params: &Params<'_>) -> Result<Start, ApiError> {
 }
 
 async fn stream(
-    app: &App,
-    ends: Option<Extension<Ends>>,
+    (app, ends): (&App, Option<Extension<Ends>>),
+    (caller, sql): (&Caller, String),
     params: &Params<'_>,
     listening: impl Future<Output = Result<Listener, ApiError>>,
 ) -> Reply {
@@ -110,6 +116,7 @@ async fn stream(
     if wants_tokens {
         listener.send_tokens(Box::new(move || node.read_token(reading)));
     }
+    let visitor = Visitor { caller, address: ends.as_ref().map(|it| it.client) };
     if let Some(Extension(ends)) = ends {
         listener.watch_client(Box::new(move || ends.flow()));
     }
@@ -119,9 +126,10 @@ async fn stream(
         (INCREMENTAL_HEADER, listener.is_incremental().to_string()),
     ];
     let lines = futures_util::stream::unfold(listener, async |mut listener| {
-        Some((Ok::<_, Infallible>(listener.next().await?), listener))
+        Some((listener.next().await?, listener))
     });
-    let mut response = reply::with_type(reply::NDJSON, Body::from_stream(lines));
+    let body = listed_body((&app.node, visitor), (ActivityKind::Subscription, &sql), lines);
+    let mut response = reply::with_type(reply::NDJSON, body);
     for (name, value) in names {
         let value = HeaderValue::try_from(value).expect("letters and digits fit a header");
         response.headers_mut().insert(name, value);

@@ -1,5 +1,6 @@
 //! The HTTP interface: HTTP/1.1 and HTTP/2, with or without TLS.
 
+mod activity;
 mod body;
 mod confirmed;
 mod connection;

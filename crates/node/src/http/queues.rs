@@ -40,6 +40,11 @@ pub(super) struct Ends {
     pub client: SocketAddr,
 }
 
+/// The client's address, from its request's extensions.
+pub(super) fn address_of(extensions: &axum::http::Extensions) -> Option<SocketAddr> {
+    extensions.get::<Ends>().map(|it| it.client)
+}
+
 impl Queues {
     pub fn open() -> Arc<Self> {
         let (flags, protocol) = (SocketFlags::CLOEXEC, Some(netlink::SOCK_DIAG));

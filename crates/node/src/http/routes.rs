@@ -1,5 +1,7 @@
 //! The routes, each a thin layer over [`Node`].
 
+use std::net::SocketAddr;
+
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_SECURITY_POLICY};
@@ -18,8 +20,9 @@ use tokio_util::io::ReaderStream;
 use super::body::{self, MAX_OTHER_BYTES, MAX_TRANSACTION_BYTES};
 use super::ndjson::Lines;
 use super::params::Params;
+use super::queues::address_of;
 use super::reply::{self, Failure, Reply, json};
-use super::{follow, history, leases, live};
+use super::{activity, follow, history, leases, live};
 use super::{metrics, page};
 use crate::node::Word;
 use crate::{Caller, Node, ReadOptions, WaitOptions, WriteOptions, record};
@@ -41,6 +44,8 @@ pub(super) fn router(node: Node) -> Router {
         .route("/refresh.js", get(async || reply::with_type("text/javascript", page::SCRIPT)))
         .route("/metrics", get(metrics))
         .route("/v1/history/purge", post(history::purge))
+        .route(activity::ACTIVITY, get(activity::list))
+        .route("/v1/activity/{id}/cancel", post(activity::cancel))
         .route("/v1/backup", get(backup))
         .route("/v1/compact", post(compact))
         .route("/v1/members/{who}/choose/{table}", post(choose))
@@ -165,7 +170,8 @@ async fn migrate(
 async fn query(State(app): State<App>, Extension(caller): Who, request: Request) -> Reply {
     let (head, body) = request.into_parts();
     let (statement, _room) = body::statement(body).await?;
-    let lines = Asking::new(caller, &head.uri, &head.headers)?.answer(&app.node, statement).await?;
+    let asking = Asking::new((caller, address_of(&head.extensions)), &head.uri, &head.headers)?;
+    let lines = asking.answer(&app.node, statement).await?;
     Ok(reply::with_type(reply::NDJSON, lines))
 }
 
@@ -178,11 +184,15 @@ pub(super) struct Asking {
 }
 
 impl Asking {
-    pub fn new(caller: Caller, uri: &Uri, headers: &HeaderMap) -> Result<Self, ApiError> {
+    pub fn new(
+        (caller, listed_from): (Caller, Option<SocketAddr>),
+        uri: &Uri,
+        headers: &HeaderMap,
+    ) -> Result<Self, ApiError> {
         let params = Params::of(uri, &["after", "timeout", "token", "level"])?;
         let wants_token = params.flag("token")?.unwrap_or(true);
         let (after, timeout) = (params.after()?, params.timeout()?);
-        let options = ReadOptions { caller, after, timeout, time: None };
+        let options = ReadOptions { caller, after, timeout, time: None, listed_from };
         let level = params.get("level", "local or linearizable", |it| it.parse::<Level>().ok())?;
         let is_linearizable = level == Some(Level::Linearizable);
         Ok(Self {

@@ -151,7 +151,10 @@ impl<'a> Shortcut<'a> {
         let at = digits.as_ptr().addr() - bytes.as_ptr().addr();
         let (before, after) = (bytes[..at].into(), bytes[at + digits.len()..end].into());
         let ask = match request.uri().path() {
-            QUERIES => Asking::new(caller, request.uri(), request.headers()).map(Ask::Query),
+            QUERIES => {
+                Asking::new((caller, self.connection.address()), request.uri(), request.headers())
+                    .map(Ask::Query)
+            }
             _ => transaction_options(caller, request.uri(), request.headers()).map(Ask::Write),
         };
         self.known.insert(Known { before, after, ask: ask.ok()? }).find(bytes)

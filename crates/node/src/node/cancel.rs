@@ -11,6 +11,8 @@ use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 use tokio::time::{sleep, timeout};
 
+use crate::activity::CANCELLED;
+
 /// How often a script that the writer had taken up is looked for in its queue again.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
@@ -38,7 +40,7 @@ impl<'a> Cancel<'a> {
             biased;
             () = &mut means.request => {
                 means.stop.store(true, SeqCst);
-                Err(ApiError::new(Code::Timeout, "canceling statement due to user request"))
+                Err(ApiError::new(Code::Timeout, CANCELLED))
             }
             outcome = work => Ok(outcome),
         }

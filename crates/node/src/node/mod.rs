@@ -72,7 +72,7 @@ use crate::host::Link;
 use crate::listen::{Arrival, Lobby};
 use crate::threads::ClientThreads;
 use crate::ticket::Ticket;
-use crate::{Access, prompt};
+use crate::{Access, Activities, prompt};
 
 /// The longest that any request may ask to run or wait.
 const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -103,6 +103,7 @@ struct Shared {
     followers: upstream::Followers,
     threads: Arc<ClientThreads>,
     lobby: Lobby,
+    activities: Activities,
     dns: Dns,
     normaliser: normalise::Latest,
     reads: read::Reads,
@@ -164,6 +165,7 @@ impl Node {
             threads,
             dns: Dns::default(),
             lobby: Lobby::default(),
+            activities: Activities::default(),
             normaliser: normalise::Latest::default(),
             reads: read::Reads::default(),
             writes: acknowledge::Writes::default(),
@@ -192,6 +194,10 @@ impl Node {
     /// For work that a follower refuses.
     fn transport(&self) -> &Transport {
         self.0.transport.as_ref().expect("only a member talks to peers")
+    }
+
+    pub fn activities(&self) -> &Activities {
+        &self.0.activities
     }
 
     pub(crate) fn dns(&self) -> &Dns {

@@ -1,19 +1,21 @@
 //! Reads. A query known to be quick runs on the caller's thread, and any other on its own.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
-use meshrow_api::{ApiError, Code, Statement};
+use meshrow_api::{ActivityKind, ApiError, Code, Statement};
 use meshrow_core::token::Token;
 use meshrow_store::budget::Quota;
 use meshrow_store::{Caller, Readers, RowSink, Schema, Spool, budget, clock, timed_out};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::pace::{Pace, Shape};
 use super::unbuilt::lacks_index;
 use super::{Node, Urgency, allowed, is_large};
+use crate::activity::{CANCELLED, Visitor};
 
 pub(super) const RUN_TIME: Duration = Duration::from_secs(60);
 /// How long after its deadline a query is given up on, if it has not stopped by itself.
@@ -43,6 +45,8 @@ pub struct ReadOptions {
     pub timeout: Option<Duration>,
     /// The time of the transaction that the query is part of.
     pub time: Option<SystemTime>,
+    /// Its client's address, if it is to be [listed](crate::Activities) once it proves slow.
+    pub listed_from: Option<SocketAddr>,
 }
 
 pub(super) struct Reads {
@@ -131,7 +135,30 @@ impl Node {
         }
         // The rarer paths are boxed, so that the usual one has little to set up and copy.
         let query = Arc::new((statement, made_for.cloned()));
-        Box::pin(self.query_aside(query, shape, options, move || new_sink(readers.spool()))).await
+        let new_sink = move || new_sink(readers.spool());
+        let aside = || self.query_aside(query.clone(), shape, options, new_sink);
+        Box::pin(self.listed(&query.0.sql, options, aside)).await
+    }
+
+    /// Lets an operator see and cancel the work, if its options ask for that.
+    async fn listed<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        sql: &str,
+        ReadOptions { caller, listed_from: address, .. }: &ReadOptions,
+        work: impl FnOnce() -> F,
+    ) -> Result<T, ApiError> {
+        let (activities, cancel) = (self.activities(), Arc::new(Notify::new()));
+        let _listed = address.map(|_| {
+            let (visitor, cancel) = (Visitor { caller, address: *address }, cancel.clone());
+            let id = (activities.new_id(), ActivityKind::Query);
+            let listed = activities.add(id, visitor, move || cancel.notify_one());
+            listed.run(sql);
+            listed
+        });
+        tokio::select! {
+            outcome = work() => outcome,
+            () = cancel.notified() => Err(ApiError::new(Code::Timeout, CANCELLED)),
+        }
     }
 
     async fn query_aside<S: RowSink + Send + 'static>(

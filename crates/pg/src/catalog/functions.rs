@@ -52,6 +52,9 @@ const FUNCTIONS: &[(&str, &[&[Type]], Type, Body)] = &[
         }
     }),
     ("pg_backend_pid", &[&[]], Int4, |it, _| Ok(it.pid.into())),
+    ("pg_cancel_backend", &[&[Int4]], Bool, |it, given| {
+        Ok(it.activities.cancel(&it.caller, number(given, 0) as i32).into())
+    }),
     ("pg_is_in_recovery", &[&[]], Bool, |_, _| Ok(false.into())),
     // Pools call it. No session can hold such a lock.
     ("pg_advisory_unlock_all", &[&[]], Text, |_, _| Ok("".into())),

@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use meshrow_api::{ApiError, Code, Value, ValueRef};
-use meshrow_node::Caller;
+use meshrow_node::{Activities, Caller};
 use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, Token};
 use meshrow_store::{Column, RowSink, budget};
@@ -47,6 +47,7 @@ pub(crate) struct Context {
     pub settings: Settings,
     pub caller: Caller,
     pub pid: i32,
+    pub activities: Activities,
     /// The settings whose values the session works out, by name.
     pub computed: Vec<(&'static str, String)>,
     /// Why a function failed. SQLite keeps only the words.

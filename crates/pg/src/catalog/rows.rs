@@ -1,6 +1,10 @@
 //! The rows of the catalog's tables.
 
+use std::time::{Duration, UNIX_EPOCH};
+
+use meshrow_api::{Activity, ActivityKind};
 use meshrow_schema::Generated;
+use meshrow_values::{into_sqlite, timestamp_of};
 use rusqlite::{Connection, Result, ToSql};
 
 use super::objects::{Attribute, Index, Relation, RelationKind};
@@ -105,10 +109,27 @@ pub(super) fn fill(conn: &Connection, table: &str, context: &Context) -> Result<
                 insert!(into, name: name, setting: setting);
             }
         }
+        "pg_stat_activity" => {
+            for it in context.activities.list(&context.caller) {
+                activity(&into, &it, &context.settings.database)?;
+            }
+        }
         "pg_tablespace" => insert!(into, oid: 1663, spcname: "pg_default"),
         "pg_type" => types::listed().try_for_each(|it| type_and_array(&into, &it))?,
         _ => {}
     }
+    Ok(())
+}
+
+fn activity(into: &Target, it: &Activity, database: &str) -> Result<()> {
+    let time = |micros| into_sqlite(timestamp_of(UNIX_EPOCH + Duration::from_micros(micros)));
+    let kind = if it.kind == ActivityKind::Session { "client backend" } else { it.kind.name() };
+    insert!(
+        into, datname: database, pid: it.id, usename: it.client, application_name: it.application,
+        client_addr: it.address.map(|it| it.ip().to_string()), client_port: it.address.map(|it| it.port()),
+        backend_start: time(it.began), query_start: time(it.sql_began), state: it.state.name(),
+        query: it.sql, backend_type: kind,
+    );
     Ok(())
 }
 

@@ -67,6 +67,11 @@ CREATE TABLE pg_roles (
 CREATE TABLE pg_collation (oid oid, collname name, collnamespace oid DEFAULT 11) WITH (oid = 3456);
 CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcdefault bool) WITH (oid = 2616);
 CREATE TABLE pg_settings (name text, setting text) WITH (oid = 12005);
+CREATE TABLE pg_stat_activity (
+    datname name, pid int, usename name, application_name text, client_addr inet, client_port int,
+    backend_start timestamptz, query_start timestamptz, wait_event_type text, wait_event text, state text,
+    query text, backend_type text
+) WITH (oid = 12006);
 CREATE TABLE pg_tablespace (oid oid, spcname name) WITH (oid = 1213);
 
 -- These have no rows.

@@ -249,6 +249,7 @@ impl Session {
             settings,
             caller,
             pid,
+            activities: self.server.node.activities().clone(),
             computed,
             failure: Default::default(),
             has_inspected: Default::default(),

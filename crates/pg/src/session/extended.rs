@@ -351,6 +351,7 @@ impl Session {
     }
 
     async fn run_portal(&mut self, portal: &mut Portal, last: bool) -> Result<Outcome> {
+        self.link.seat.listed.run(&portal.source.text);
         self.check_not_failed(&portal.prepared.command)?;
         if let Some(transaction) = &mut self.transaction {
             transaction.lookups.on_run(&portal.source);

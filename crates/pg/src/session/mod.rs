@@ -23,6 +23,7 @@ mod transaction;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use meshrow_api::ActivityState;
 use meshrow_node::block_in_place;
 use meshrow_node::{Caller, Reading};
 use meshrow_schema::lexer::Token;
@@ -269,8 +270,13 @@ impl Session {
         if self.transaction.is_none() {
             self.extended.close_portals();
         }
+        self.link.seat.listed.set_state(match self.transaction {
+            Some(_) => ActivityState::IdleInTransaction,
+            None => ActivityState::Idle,
+        });
         (self.has_committed, self.is_ready) = (Committed::Nothing, true);
         if self.settings.may_report_otherwise(&self.told) {
+            self.link.seat.listed.set_application(self.settings.application());
             let told = std::mem::replace(&mut self.told, self.settings.clone()).reported();
             for (name, value) in self.settings.reported() {
                 if told.get(&name) != Some(&value) {

@@ -44,6 +44,7 @@ struct Query<'q> {
 impl Session {
     /// Runs the statements of one `Query` message. Outside `BEGIN`, they are one transaction.
     pub(super) async fn query(&mut self, text: &str) -> Result<()> {
+        self.link.seat.listed.run(text);
         let tokens = unhurried(text, || tokens_of(text, self.settings.reading.dialect))?;
         let statements: Vec<_> = lexer::statements(&tokens).collect();
         if statements.is_empty() {

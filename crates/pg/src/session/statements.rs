@@ -72,6 +72,7 @@ impl Session {
         }
         let (time, timeout) = (self.time(), self.settings.timeout);
         let options = ReadOptions {
+            listed_from: None,
             caller: self.caller.clone(),
             after: Vec::new(),
             timeout,

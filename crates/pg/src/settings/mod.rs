@@ -161,6 +161,10 @@ pub(crate) struct Settings {
 }
 
 impl Settings {
+    pub fn application(&self) -> String {
+        self.get("application_name").unwrap_or_default()
+    }
+
     /// The node's defaults, then the start-up message's `-c name=value` options, then its parameters.
     pub fn at_startup(node: &Config, parameters: &BTreeMap<String, String>) -> Result<Self> {
         let given = |name| parameters.get(name).filter(|it| !it.is_empty()).cloned();

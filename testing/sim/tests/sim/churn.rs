@@ -1,5 +1,7 @@
 //! Members that leave of their own accord, and members that the fleet retires for their silence.
 
+use std::collections::VecDeque;
+
 use meshrow_core::consensus::Refusal;
 use meshrow_core::ids::{HlcTimestamp, MILLI, MemberId, Micros, SECOND};
 use meshrow_sim::network::Host;
@@ -369,7 +371,33 @@ fn known_issue_pruning_stalls_while_the_silences_of_members_overlap() {
     });
 }
 
-/// Why pruning must wait in the test above. Each member takes the write on the word of the one before it,
+/// Each member leaves before the last is back, and every other one restarts meanwhile.
+#[test]
+fn pruning_trails_the_absences_of_members_that_are_away_in_turn() {
+    const AWAY: Micros = 100 * SECOND;
+    play(10, |world| {
+        let (mut cuts, mut trails) = (VecDeque::new(), Vec::new());
+        for turn in 0..14 {
+            let host = 1 + turn % 9;
+            cuts.push_back(world.isolate(&[host]));
+            if turn % 2 == 1 {
+                world.kill(host);
+                world.start(host)?;
+            }
+            if cuts.len() > 2 {
+                world.network.heal(cuts.pop_front().unwrap());
+            }
+            let write = world.commit(0, Upsert(1, turn as i64))?;
+            world.run(AWAY / 2)?;
+            trails.push((write.time + AWAY / 2 - world.disk(0).fleet_state.prunable()) / SECOND);
+        }
+        println!("{trails:?}");
+        assert!(trails.iter().all(|it| *it * SECOND <= 9 * AWAY / 2), "{trails:?}");
+        Ok(())
+    });
+}
+
+/// Why pruning must wait in the known issue above. Each member takes the write on the word of the one before it,
 /// whose retirement it has missed.
 #[test]
 fn a_late_write_that_passes_down_a_chain_of_silent_members_revives_no_row_and_casts_nobody_out() {

@@ -25,4 +25,4 @@ One of twenty joiners once had 886,640 remnants. The server guessed from a pull 
 
 The guess had a second hole. A joiner that first met a member with no rows replayed the founding from it, and then no longer looked empty.
 
-Now the asker says it. Until it has installed an image or started, a node that came empty marks its pulls, and no node that has rows answers them. `joiners.rs` in the simulator stages both cases. A joiner that is restarted between such a partial replay and its image still counts as having come with data.
+Now the asker says it. Until it has installed an image or started, a node that came empty marks its pulls, and no node that has rows answers them. `joiners.rs` in the simulator stages both cases. Such a joiner merges its image, which no joiner had done before. That failed on real nodes at first, since the image's header said that it had no write-ahead log. A joiner that is restarted between such a partial replay and its image still counts as having come with data.

@@ -17,7 +17,7 @@ const MAGIC: &[u8; 16] = b"Meshrow backup\n\0";
 const READ_BYTES: usize = 256 << 10;
 const TRAILER_BYTES: u64 = 32;
 /// Fields of a SQLite file's header.
-const JOURNAL_MODE: Range<usize> = 18..20;
+pub const JOURNAL_MODE: Range<usize> = 18..20;
 const CHANGE_COUNTS: [Range<usize>; 2] = [24..28, 92..96];
 const FORMAT_AT: usize = 60;
 const APPLICATION_ID_AT: usize = 68;

@@ -21,6 +21,7 @@ use super::spare::Spare;
 use super::{Context, Input};
 use crate::Error;
 use crate::client::replies::leaving::without_replies;
+use crate::directory::backup::JOURNAL_MODE;
 
 /// How much of the log goes along, so that the receiver can serve peers that are a little behind.
 const RECENT_LOG: usize = 4 << 20;
@@ -45,6 +46,10 @@ impl Plain {
         let (start, db_bytes) = (index * CHUNK_BYTES as u64, self.blanked.bytes());
         buffer.resize(db_bytes.saturating_sub(start).min(CHUNK_BYTES as u64) as usize, 0);
         self.blanked.read(start, buffer)?;
+        if index == 0 {
+            // A joiner's image is of a fork, which has no write-ahead log. A node's file must have one.
+            buffer[JOURNAL_MODE].fill(2);
+        }
         let tail = self.tail.get(start.saturating_sub(db_bytes) as usize..).unwrap_or_default();
         buffer.extend_from_slice(&tail[..tail.len().min(CHUNK_BYTES - buffer.len())]);
         packer.pack(self.id, index, buffer)

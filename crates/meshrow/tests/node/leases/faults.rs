@@ -68,3 +68,17 @@ fn a_retired_members_rows_are_deleted() {
         UNION ALL SELECT 'presence' FROM meshrow_presence";
     await_rows(&fleet.all()[..3], left, &["kept", "lease", "presence"]);
 }
+
+#[test]
+fn a_replaced_disks_rows_are_hidden_though_its_successor_answers() {
+    let fleet = fleet_with(3, 1, INSTANCES);
+    let (_kept, lost) =
+        (Agent::start(&fleet.n(0), "kept", 60), Agent::start(&fleet.n(2), "lost", 60));
+    await_rows(&fleet.all(), HEALTHY, &["kept", "lost"]);
+    drop(lost);
+    fleet.wipe("n2").unwrap();
+    fleet.n(2).await_health();
+    let _new = Agent::start(&fleet.n(2), "new", 60);
+    await_rows(&fleet.all(), HEALTHY, &["kept", "new"]);
+    assert_eq!(fleet.n(0).rows(STORED), names(&["kept", "lost", "new"]));
+}

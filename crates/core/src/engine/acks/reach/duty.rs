@@ -26,9 +26,11 @@ pub fn outlook(
     } else {
         None
     };
+    // Nobody inquires after a replaced member, and its successor answers at its address.
+    let replaced = node.durable.replaced().map(|(id, _)| (id, now));
     let duty = turn.filter(|_| has_voice).map(|turn| Duty {
         turn: turn as u32,
-        silent: liveness.silences().collect(),
+        silent: liveness.silences().chain(replaced).collect(),
         members: node.durable.unretired().map(|it| it.0).collect(),
         fresh_at: staleness.and_then(|stale| now.checked_sub(stale)),
         passed: match node.durable.members().count() {

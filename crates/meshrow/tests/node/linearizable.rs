@@ -91,6 +91,11 @@ fn a_counter_gives_each_number_once_and_a_key_counts_once_on_any_node() {
     assert_eq!(numbers, Vec::from_iter(1..=150));
     assert_eq!(current(&fleet.n(2), "SELECT n FROM hosts"), json!([[150]]));
     decided(&fleet.n(1), "0.0", "DELETE FROM hosts").refused(409, "conflict", "other statements");
+    decided(&fleet.n(1), "forget", "DELETE FROM meshrow_outcomes").refused(
+        400,
+        "forbidden",
+        "only nodes",
+    );
 }
 
 #[test]

@@ -74,7 +74,7 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     for index in
         live.indexes.iter().filter(|old| !wanted.indexes.iter().any(|new| keeps_index(old, new)))
     {
-        diff.push(format!("DROP INDEX {}", quote(&index.name)), false);
+        diff.push(format!("DROP INDEX {}", quote(&index.name)), index.is_unique());
     }
     for table in live.tables.iter().filter(|table| wanted.table(&table.name).is_none()) {
         diff.push(format!("DROP TABLE {}", quote(&table.name)), true);

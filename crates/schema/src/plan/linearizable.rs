@@ -5,7 +5,7 @@ use crate::error::refuse;
 use crate::lexer::{render, tokenize};
 use crate::linearizable::{OUTCOMES, OUTCOMES_INDEX, OUTCOMES_TABLE, apart, is_same_table};
 use crate::syntax::{Cursor, IndexSyntax, Tokens};
-use crate::{Error, inspect, options, rules};
+use crate::{Catalog, Error, inspect, options, rules};
 
 impl Draft {
     /// Takes the place of a `CREATE` statement that needs other treatment, and says whether this was one.
@@ -78,8 +78,30 @@ impl Draft {
         }
     }
 
+    /// Without its option a table would keep unique indexes that nothing enforces. Without the outcomes, its keyed
+    /// writes would run again.
+    fn check_linearizable_tables(&self) -> Result<(), Error> {
+        let outcomes = |catalog: &Catalog| catalog.table(OUTCOMES).map(|it| it.id);
+        let old = self.old.tables.iter().filter(|it| it.is_linearizable());
+        for table in old.filter_map(|it| self.catalog.table_by_id(it.id)) {
+            if !table.is_linearizable() {
+                refuse!(
+                    "{} must stay linearizable. Create a new table, and copy the rows",
+                    table.name
+                );
+            } else if outcomes(&self.old) != outcomes(&self.catalog) {
+                refuse!(
+                    "{OUTCOMES} has the idempotency keys of linearizable tables, and goes with the last"
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// The table of outcomes comes with the first linearizable table, and goes with the last.
     pub(super) fn finish_linearizable_tables(&mut self) -> Result<(), Error> {
+        inspect::refresh_statements(&self.conn, &mut self.catalog)?;
+        self.check_linearizable_tables()?;
         let mut others = self.catalog.tables.iter().filter(|it| it.name != OUTCOMES);
         if others.any(|it| it.is_linearizable()) {
             self.add_outcomes()?;

@@ -1,4 +1,4 @@
-//! Leased tables, and those whose rows expire.
+//! Leased and linearizable tables, and those whose rows expire.
 
 use meshrow_schema::{Catalog, apply, diff, plan};
 use rusqlite::Connection;
@@ -127,4 +127,34 @@ fn a_schema_file_need_not_list_what_leases_bring() {
     assert!(
         !plan(&Catalog::default(), &["CREATE TABLE t (a PRIMARY KEY)"]).unwrap().uses_options()
     );
+}
+
+const HOSTS: &str = "CREATE TABLE hosts (name TEXT PRIMARY KEY, ip TEXT UNIQUE)
+    WITH (consistency = 'linearizable');";
+
+#[test]
+fn a_linearizable_table_keeps_its_option_and_its_outcomes() {
+    let catalog = after(&[HOSTS]);
+    for (ddl, words) in [
+        ("ALTER TABLE hosts DROP CONSTRAINT meshrow_linearizable", "hosts must stay linearizable"),
+        ("ALTER TABLE meshrow_outcomes DROP CONSTRAINT meshrow_linearizable", "must stay"),
+        ("DROP TABLE meshrow_outcomes", "goes with the last"),
+        ("ALTER TABLE meshrow_outcomes RENAME TO other", "goes with the last"),
+        ("DROP TABLE hosts; ALTER TABLE meshrow_outcomes RENAME TO other", "goes with the last"),
+    ] {
+        let refusal = plan(&catalog, &[ddl]).expect_err(ddl).to_string();
+        assert!(refusal.contains(words), "{ddl}: {refusal}");
+    }
+    assert!(diff(&catalog, "CREATE TABLE hosts (name TEXT PRIMARY KEY, ip TEXT)").is_err());
+    let dropping = diff(&catalog, BANS).unwrap().ddl().join(";");
+    for ddl in ["DROP TABLE hosts", &dropping] {
+        assert!(after(&[HOSTS, ddl]).table("meshrow_outcomes").is_none(), "{ddl}");
+    }
+}
+
+#[test]
+fn a_schema_file_drops_unique_only_as_a_destructive_step() {
+    let steps = diff(&after(&[HOSTS]), &HOSTS.replace(" UNIQUE", "")).unwrap().steps;
+    let steps = Vec::from_iter(steps.iter().map(|it| (&*it.sql, it.destructive)));
+    assert_eq!(steps, [("DROP INDEX \"hosts_ip_key\"", true)]);
 }

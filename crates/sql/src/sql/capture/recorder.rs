@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use meshrow_core::rows::{Cell, Effect, EffectWriter, Op, Value};
 use meshrow_model::Code;
-use meshrow_schema::Affinity;
+use meshrow_schema::{Affinity, OUTCOMES};
 use rusqlite::types::ValueRef;
 
 use crate::budget::Appetite;
@@ -179,6 +179,9 @@ impl Recorder {
         let Spare { writer, effect } = &mut self.spare;
         if layout.is_linearizable && !self.limits.is_linearizable {
             return Err(Error::Client(crate::only_the_leader_writes(&layout.name)));
+        } else if layout.is_linearizable && layout.name == OUTCOMES {
+            let error = format!("only nodes write {OUTCOMES}, which has idempotency keys");
+            return Err(Error::client(Code::Forbidden, error));
         }
         (effect.table, effect.op) = (layout.id, op);
         effect.key.resize(layout.key.len(), Value::Null);

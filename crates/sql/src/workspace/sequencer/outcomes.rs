@@ -3,11 +3,15 @@
 //!
 //! The rows are numbered in order. A large one skips some numbers, so that dropping by number bounds their size too.
 
+use std::time::UNIX_EPOCH;
+
 use foldhash::HashMap;
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::{Effect, Op, TableId, Value};
+use meshrow_core::timeline::AGREEMENT;
 use meshrow_model::{ApiError, Code};
 use meshrow_schema::{Catalog, OUTCOMES};
+use meshrow_values::clock;
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
@@ -40,8 +44,8 @@ pub(super) struct Numbers {
 #[derive(Serialize, Deserialize)]
 struct Saved {
     statements: [u8; 8],
-    /// The time that its key carried.
-    made: Option<Micros>,
+    /// The leader's time of day when it ran. Its key may carry no time, or any.
+    ran: Micros,
     outcome: Outcome,
 }
 
@@ -78,11 +82,9 @@ impl Outcomes {
 
     /// Gives its size.
     pub fn save(&mut self, key: &Key, outcome: &Outcome, slot: u64) -> Result<usize> {
-        let saved = encoded(&Saved {
-            statements: key.statements,
-            made: key.made,
-            outcome: outcome.clone(),
-        })?;
+        let ran =
+            clock::time().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as Micros;
+        let saved = encoded(&Saved { statements: key.statements, ran, outcome: outcome.clone() })?;
         let size = saved.len();
         self.new.push(key.name);
         self.pending.insert(key.name, (slot, saved));
@@ -139,7 +141,7 @@ impl Outcomes {
     }
 }
 
-/// Whether the key carries a time from before the oldest that is kept, and some have been dropped.
+/// Whether the key was made before the oldest that is kept ran, and some have been dropped.
 fn may_be_forgotten(conn: &Connection, key: &Key) -> Result<bool> {
     let Some(made) = key.made else { return Ok(false) };
     let oldest = "SELECT CAST(outcome AS BLOB) FROM meshrow_outcomes \
@@ -147,6 +149,30 @@ fn may_be_forgotten(conn: &Connection, key: &Key) -> Result<bool> {
     let saved =
         conn.prepare_cached(oldest)?.query_row([KEPT], |row| row.get::<_, Option<Vec<u8>>>(0));
     let saved = saved.optional()?.flatten().unwrap_or_default();
-    Ok(postcard::from_bytes::<Saved>(&saved)
-        .is_ok_and(|it| it.made.is_some_and(|oldest| made < oldest)))
+    Ok(postcard::from_bytes::<Saved>(&saved).is_ok_and(|oldest| made <= oldest.ran + AGREEMENT))
+}
+
+#[cfg(test)]
+mod tests {
+    use meshrow_core::ids::SECOND;
+
+    use super::*;
+    use crate::sql::forwarded::Json;
+
+    #[test]
+    fn a_key_that_may_have_been_dropped_is_refused_whatever_the_oldest_kept_key_carries() {
+        let now = clock::time().duration_since(UNIX_EPOCH).unwrap().as_micros() as Micros;
+        let key = |name, made| Key { name: [name; 16], statements: [0; 8], made };
+        let day = 86_400 * SECOND;
+        for oldest in [None, Some(now - day), Some(now + day)] {
+            let (conn, mut outcomes) = (Connection::open_in_memory().unwrap(), Outcomes::default());
+            let outcome = Outcome { txn: None, results: Ok(Json(Vec::new())) };
+            outcomes.save(&key(0, oldest), &outcome, 1).unwrap();
+            conn.execute_batch("CREATE TABLE meshrow_outcomes (n PRIMARY KEY, outcome)").unwrap();
+            let row = (KEPT + 1, &outcomes.pending[&[0; 16]].1);
+            conn.execute("INSERT INTO meshrow_outcomes VALUES (?, ?)", row).unwrap();
+            let is_refused = |made| may_be_forgotten(&conn, &key(1, Some(made))).unwrap();
+            assert_eq!([now - SECOND, now + day / 2].map(is_refused), [true, false], "{oldest:?}");
+        }
+    }
 }

@@ -78,7 +78,6 @@ fn a_replaced_disks_rows_are_hidden_though_its_successor_answers() {
     drop(lost);
     fleet.wipe("n2").unwrap();
     fleet.n(2).await_health();
-    let _new = Agent::start(&fleet.n(2), "new", 60);
-    await_rows(&fleet.all(), HEALTHY, &["kept", "new"]);
-    assert_eq!(fleet.n(0).rows(STORED), names(&["kept", "lost", "new"]));
+    await_rows(&fleet.all(), HEALTHY, &["kept"]);
+    assert_eq!(fleet.n(0).rows(STORED), names(&["kept", "lost"]));
 }

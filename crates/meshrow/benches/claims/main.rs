@@ -1,9 +1,12 @@
-//! Measures a linearizable table on three nodes of this machine, and then etcd under the same clients.
+//! Measures a linearizable table on nodes of this machine, and then etcd under the same clients.
 //!
-//! `cargo bench --bench claims -- [PATH_OF_ETCD]`. Both keep their files in `TMPDIR`, and sync them. Each client sends
-//! one request at a time, and the clients are dealt over the nodes.
+//! `cargo bench --bench claims -- [--far] [--etcd PATH]`. Both keep their files in `TMPDIR`, and sync them. Each client
+//! sends one request at a time, and the clients are dealt over the nodes.
+
+mod links;
 
 use std::process::Stdio;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -18,11 +21,41 @@ use serde_json::json;
 use tokio::process::Command;
 use tokio::time::{interval, sleep};
 
-const RUN: Duration = Duration::from_secs(3);
+use self::links::{BACK, FRONT};
+
+const CLIENTS: u16 = 23_790;
 const SCHEMA: [&str; 2] = [
     "CREATE TABLE kv (k TEXT PRIMARY KEY, v INTEGER) WITH (consistency = 'linearizable')",
     "CREATE TABLE plain (k INTEGER PRIMARY KEY, v INTEGER)",
 ];
+
+static ARGS: LazyLock<Args> = LazyLock::new(clap::Parser::parse);
+
+#[derive(clap::Parser)]
+struct Args {
+    /// Seven nodes in seven regions, and not three with no delay between them
+    #[arg(long)]
+    far: bool,
+    /// The program of etcd
+    #[arg(long)]
+    etcd: Option<String>,
+    /// Another build's program
+    #[arg(long)]
+    meshrow: Option<String>,
+    /// Cargo passes it
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+impl Args {
+    fn size(&self) -> u16 {
+        if self.far { 7 } else { 3 }
+    }
+
+    fn run(&self) -> Duration {
+        Duration::from_secs(if self.far { 7 } else { 3 })
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Work {
@@ -133,7 +166,7 @@ async fn drive(
         tokio::spawn(async move {
             sleep(gap.unwrap_or_default().mul_f64(fastrand::f64())).await;
             let (mut times, mut version, mut pace) = (Vec::new(), 0, gap.map(interval));
-            while began.elapsed() < RUN {
+            while began.elapsed() < ARGS.run() * if gap.is_some() { 2 } else { 1 } {
                 if let Some(pace) = &mut pace {
                     pace.tick().await;
                 }
@@ -167,17 +200,23 @@ async fn measure(name: &str, nodes: &[Node]) -> Result<()> {
     for node in nodes {
         pause(node).await?;
     }
+    let (began, mut times) = (Instant::now(), Vec::new());
+    while began.elapsed() < ARGS.run() {
+        for node in nodes {
+            times.push(pause(node).await?);
+        }
+    }
+    println!("{name}, one claim at a time, on each node in turn: {}", percentiles(times));
+    let (few, many) = if ARGS.far { (400, 4000) } else { (48, 600) };
     for (work, clients) in [
-        (Work::Claim, 1),
-        (Work::Claim, 48),
-        (Work::Claim, 600),
-        (Work::CompareAndSet, 600),
-        (Work::OneRow, 48),
+        (Work::Claim, few),
+        (Work::Claim, many),
+        (Work::CompareAndSet, many),
+        // With etcd, only one of them gets on in each round trip.
+        (Work::OneRow, if nodes[0].is_etcd { 48 } else { few }),
     ] {
-        println!(
-            "{name}, {work:?}, {clients} clients: {}",
-            drive(nodes, work, clients, None).await?
-        );
+        let result = drive(nodes, work, clients, None).await?;
+        println!("{name}, {work:?}, {clients} clients: {result}");
     }
     Ok(())
 }
@@ -192,71 +231,98 @@ async fn pause(node: &Node) -> Result<Duration> {
     Ok(began.elapsed())
 }
 
-/// From sending a plain write to one node until another has shown it.
-async fn plain_lag(from: &Client, to: &Client) -> Result<String> {
-    let (began, mut times) = (Instant::now(), Vec::new());
-    while began.elapsed() < RUN {
-        let sent = Instant::now();
-        let written =
-            from.execute(&[Statement::from("REPLACE INTO plain VALUES (1, random())")]).await?;
-        to.query_with("SELECT 1", &QueryOptions::after(written.token)).await?.collect().await?;
-        times.push(sent.elapsed());
-    }
-    Ok(percentiles(times))
+/// From sending a plain write to one node until another has shown it, at 200 a second.
+async fn plain_lag(nodes: &[Client]) -> Result<String> {
+    let began = Instant::now();
+    let client = async |client: usize| {
+        let (from, gap) = (client % nodes.len(), Duration::from_millis(400));
+        let to = (from + 1 + client / nodes.len() % (nodes.len() - 1)) % nodes.len();
+        sleep(gap.mul_f64(fastrand::f64())).await;
+        let (mut times, mut pace) = (Vec::new(), interval(gap));
+        while began.elapsed() < 2 * ARGS.run() {
+            pace.tick().await;
+            let (sent, sql) = (Instant::now(), "REPLACE INTO plain VALUES (?, random())");
+            let written =
+                nodes[from].execute(&[Statement::new(sql, [(client as i64).into()])]).await?;
+            let after = QueryOptions::after(written.token);
+            nodes[to].query_with("SELECT 1", &after).await?.collect().await?;
+            times.push(sent.elapsed());
+        }
+        anyhow::Ok(times)
+    };
+    Ok(percentiles(try_join_all((0..80).map(client)).await?.concat()))
 }
 
 async fn meshrow() -> Result<()> {
-    let dir = tempfile::tempdir()?;
-    let mut options = Options::new(env!("CARGO_BIN_EXE_meshrow"), dir.path()).size(3, 1);
-    options.links.delay_scale = Some(0.0);
+    let (dir, size) = (tempfile::tempdir()?, usize::from(ARGS.size()));
+    let program = ARGS.meshrow.as_deref().unwrap_or(env!("CARGO_BIN_EXE_meshrow"));
+    let mut options = Options::new(program, dir.path()).size(size, if ARGS.far { size } else { 1 });
+    options.links.delay_scale = (!ARGS.far).then_some(0.0);
     let fleet = Fleet::up(options)?;
     let nodes = Vec::from_iter(fleet.nodes()?.into_iter().map(|it| Node::new(it.http, false)));
     let clients = nodes.iter().map(|it| Client::new(&it.url)).collect::<Result<Vec<_>, _>>()?;
-    while clients[0].members().await?.members.iter().filter(|it| it.voter).count() < 3 {
+    while clients[0].members().await?.members.iter().filter(|it| it.voter).count() < size {
         sleep(Duration::from_millis(100)).await;
     }
     clients[0].migrate(&SCHEMA).await?;
     sleep(Duration::from_secs(1)).await;
-    let lag = || plain_lag(&clients[1], &clients[2]);
-    println!("plain lag alone: {}", lag().await?);
-    pause(&nodes[0]).await?;
-    let (lag, claims) =
-        tokio::try_join!(lag(), drive(&nodes, Work::Claim, 50, Some(Duration::from_millis(50))))?;
-    println!("plain lag: {lag}, beside claims at {claims}");
-    measure("Meshrow", &nodes).await?;
+    // Among regions it is a bad place, from which the lead must move.
+    pause(&nodes[2]).await?;
+    sleep(ARGS.run()).await;
+    let leader = async || clients[0].status().await?.leader.context("there is no leader");
+    for _ in 0..2 {
+        let alone = plain_lag(&clients).await?;
+        let claims = drive(&nodes, Work::Claim, 500, Some(Duration::from_millis(500)));
+        let (lag, claims) = tokio::try_join!(plain_lag(&clients), claims)?;
+        println!("plain lag alone: {alone}. Beside claims: {lag}. Those: {claims}");
+    }
+    measure(&format!("Meshrow led by {}", leader().await?), &nodes).await?;
     for _ in 0..3 {
-        let leader = clients[0].status().await?.leader.context("there is no leader")?;
+        let leader = leader().await?;
         fleet.kill(&leader)?;
-        println!(
-            "after a leader's crash: {:.2?}",
-            pause(&nodes[usize::from(leader == "n0")]).await?
-        );
+        let time = pause(&nodes[usize::from(leader == "n0")]).await?;
+        println!("after {leader}'s crash, until a claim is answered: {time:.2?}");
         fleet.start(&leader)?;
-        sleep(RUN).await;
+        sleep(Duration::from_secs(5)).await;
     }
     Ok(())
 }
 
 async fn etcd(program: &str) -> Result<()> {
     let (dir, url) = (tempfile::tempdir()?, |port: u16| format!("http://127.0.0.1:{port}"));
-    let cluster = [0, 1, 2].map(|it| format!("e{it}={}", url(23800 + it))).join(",");
+    let members = || 0..ARGS.size();
+    let cluster =
+        Vec::from_iter(members().map(|it| format!("e{it}={}", url(FRONT + it)))).join(",");
     let start = |index: u16| {
-        let (clients, peers) = (url(23790 + index), url(23800 + index));
+        let (clients, peers) = (url(CLIENTS + index), url(FRONT + index));
+        let listens = if ARGS.far { links::relay(index).map(|()| BACK)? } else { FRONT };
         let mut etcd = Command::new(program);
         etcd.args(["--name", &format!("e{index}"), "--initial-cluster", &cluster]);
         etcd.args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients]);
-        etcd.args(["--listen-peer-urls", &peers, "--initial-advertise-peer-urls", &peers]);
-        etcd.current_dir(&dir).stderr(Stdio::null()).kill_on_drop(true).spawn()
+        etcd.args(["--listen-peer-urls", &url(listens + index)]);
+        etcd.args(["--initial-advertise-peer-urls", &peers]);
+        anyhow::Ok(etcd.current_dir(&dir).stderr(Stdio::null()).kill_on_drop(true).spawn()?)
     };
-    let _running = (0..3).map(start).collect::<Result<Vec<_>, _>>()?;
-    measure("etcd", &[0, 1, 2].map(|it| Node::new(url(23790 + it), true))).await
+    let _running = members().map(start).collect::<Result<Vec<_>>>()?;
+    let nodes = Vec::from_iter(members().map(|it| Node::new(url(CLIENTS + it), true)));
+    let mut leader = String::new();
+    for (index, node) in nodes.iter().enumerate() {
+        pause(node).await?;
+        let status = node.post("/etcdserverpb.Maintenance/Status", "application/grpc", vec![0; 5]);
+        let status = status.await?.split_off(5);
+        let id = find(&status, 1).and_then(|it| find(it.1, 2)).context("etcd gave no status")?.0;
+        if find(&status, 4).is_some_and(|it| it.0 == id) {
+            leader = format!("e{index}");
+        }
+    }
+    measure(&format!("etcd led by {leader}"), &nodes).await
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
     meshrow().await?;
-    match std::env::args().skip(1).find(|it| !it.starts_with("--")) {
-        Some(program) => etcd(&program).await,
+    match &ARGS.etcd {
+        Some(program) => etcd(program).await,
         None => Ok(()),
     }
 }

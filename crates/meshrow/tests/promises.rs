@@ -14,10 +14,14 @@ use tempfile::TempDir;
 /// The fleet comes last, so that it stops before its directory goes.
 fn fleet() -> (TempDir, Fleet) {
     let dir = TempDir::new().unwrap();
+    let fleet = fleet_in(&dir);
+    (dir, fleet)
+}
+
+fn fleet_in(dir: &TempDir) -> Fleet {
     let mut options = Options::new(env!("CARGO_BIN_EXE_meshrow"), dir.path()).size(4, 2);
     options.node_args = vec!["--replaced-grace-seconds=10".into()];
-    let fleet = Fleet::up(options).unwrap();
-    (dir, fleet)
+    Fleet::up(options).unwrap()
 }
 
 #[test]
@@ -86,6 +90,29 @@ fn claims_stay_linearizable_through_a_round_of_faults() {
     nemesis::run(&fleet, &schedule, load, &out).unwrap();
     let model = Model::new(history::read(&out).unwrap(), &Outside::default()).unwrap();
     let report = check::check(&model, &[Promise::Linearizable]);
+    assert!(report.passed(), "{report}");
+}
+
+#[test]
+fn claims_and_writes_outlive_power_cuts() {
+    let dir = TempDir::new().unwrap();
+    let _volumes = nemesis::volumes(dir.path(), 4).unwrap();
+    let fleet = fleet_in(&dir);
+    let schedule = Schedule {
+        duration: 0,
+        faults: 4,
+        passing: vec![Passing::PowerCut, Passing::Blackout],
+        lasting: vec![Lasting::Wipe],
+        of_followers: Vec::new(),
+        gap: 0,
+        staged: Vec::new(),
+        skip_pruning: true,
+    };
+    let (seed, out) = (Some(meshrow_seeds::seed(0)), dir.path().join("history.jsonl"));
+    let load = Load { rate: 30.0, large_rows: 0, claim_rate: 60.0, seed, ..Load::default() };
+    nemesis::run(&fleet, &schedule, load, &out).unwrap();
+    let model = Model::new(history::read(&out).unwrap(), &Outside::default()).unwrap();
+    let report = check::check(&model, &[Promise::Linearizable, Promise::Saved]);
     assert!(report.passed(), "{report}");
 }
 

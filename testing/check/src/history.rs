@@ -446,6 +446,8 @@ pub enum FaultKind {
     Join,
     /// A follower that was stopped has lost its mark.
     Boot,
+    /// The nodes, which were killed, have lost their marks and perhaps what they had not synced.
+    PowerCut,
     /// A follower was told to pause.
     Hold,
     /// The image for a follower's next rollback had been taken by this time.

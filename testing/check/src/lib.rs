@@ -10,4 +10,5 @@ pub mod model;
 pub mod nemesis;
 pub mod record;
 pub mod scenario;
+pub mod volume;
 mod workload;

@@ -100,6 +100,10 @@ struct NewFleet {
     /// The `meshrow` program [default: the one beside this program]
     #[arg(long)]
     binary: Option<PathBuf>,
+    /// Give each node a file system of its own, whose power can be cut. It needs root, and only the logs and the
+    /// history show in --dir
+    #[arg(long)]
+    volumes: bool,
 }
 
 impl NewFleet {
@@ -114,6 +118,8 @@ impl NewFleet {
         options.node_args = vec![format!("--replaced-grace-seconds={}", nemesis::GRACE.as_secs())];
         options.followers = Some(self.followers);
         options.notify = |line| eprintln!("{line}");
+        // They go with this process's mounts.
+        std::mem::forget(nemesis::volumes(&self.dir, if self.volumes { nodes } else { 0 })?);
         Fleet::up(options)
     }
 }

@@ -39,7 +39,8 @@ impl Files {
     }
 
     pub fn data(&self, node: &str) -> PathBuf {
-        self.dir.join(node)
+        let (_, mount) = own_disk(&self.dir, node);
+        if mount.exists() { mount.join(node) } else { self.dir.join(node) }
     }
 
     pub fn log(&self, node: &str) -> PathBuf {
@@ -83,6 +84,12 @@ impl Files {
             .and_then(|_| fs::create_dir(&data))
             .with_context(|| format!("cannot empty {}", data.display()))
     }
+}
+
+/// A folder for a node's own disk, and where in it to mount that. If the second exists, the node's data go there.
+pub fn own_disk(fleet: &Path, node: &str) -> (PathBuf, PathBuf) {
+    let dir = fleet.join("disks").join(node);
+    (dir.clone(), dir.join("volume"))
 }
 
 /// Replaces a file in one step, so that no reader sees part of it. Only the owner can read it.

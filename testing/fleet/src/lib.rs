@@ -39,6 +39,7 @@ use anyhow::{Context, Result};
 
 pub use control::{Outcome, Verb};
 pub use cores::Cores;
+pub use files::own_disk;
 pub use manifest::{Manifest, Node, NodeState};
 pub use meshrow_net::shaping::{Bottleneck, Cut, LinksFile};
 pub use network::LinkSettings;

@@ -12,9 +12,11 @@ use std::collections::{HashMap, HashSet};
 
 use super::Finding;
 use crate::{
-    history::FaultKind,
+    history::{Failure, Fault, FaultKind},
     model::{Fate, Holder, Model, Txn},
 };
+
+const BOOTED: &str = "it has yet to hear from every member since its machine booted";
 
 pub fn check(model: &Model, finding: &mut Finding) {
     let timeline = &model.timeline;
@@ -91,7 +93,13 @@ fn check_refusals(model: &Model, finding: &mut Finding) {
             .reply
             .as_ref()
             .is_err_and(|failure| matches!(failure.code(), "constraint" | "conflict"));
+        // The manual lets a node that has booted refuse an older key, until every member has reported.
+        let is_since = |it: &&Fault| txn.sent < it.done && it.done < last.done;
+        let mut since = model.timeline.faults_of(txn.node).filter(is_since);
+        let is_in_doubt = since.any(|it| it.kind == FaultKind::PowerCut)
+            && matches!(&last.reply, Err(Failure::Error { message, .. }) if message.contains(BOOTED));
         if collided
+            && !is_in_doubt
             && txn.attempts.len() > 1
             && model.timeline.life(txn.node, txn.sent, last.done).is_some()
         {

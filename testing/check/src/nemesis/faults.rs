@@ -37,6 +37,10 @@ pub enum Passing {
     /// Meanwhile it undoes a mistake in another table
     Sweep,
     FleetRestart,
+    /// A minority loses power. That costs it unsynced writes only with --volumes
+    PowerCut,
+    /// The whole fleet does
+    Blackout,
 }
 
 impl Nemesis<'_> {
@@ -92,6 +96,11 @@ impl Nemesis<'_> {
                 self.runtime.block_on(async { tokio::join!(sweep, undo) });
                 Ok(())
             }
+            Passing::PowerCut => {
+                let count = self.rng.usize(1..=(running.len() - 1) / 2);
+                self.cut_power(&running[..count])
+            }
+            Passing::Blackout => self.black_out(&running),
             Passing::FleetRestart => {
                 self.note(FaultKind::FleetRestart, &[], self.recorder.log.now(), String::new());
                 let all: Vec<_> = running.iter().chain(&self.paused).copied().collect();

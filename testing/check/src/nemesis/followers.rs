@@ -174,7 +174,7 @@ impl Nemesis<'_> {
 }
 
 /// As the manual says, a node's mark is a file in shared memory whose name ends with its id.
-fn forget_mark(id: &str) -> Result<()> {
+pub(super) fn forget_mark(id: &str) -> Result<()> {
     for entry in fs::read_dir("/dev/shm")? {
         let path = entry?.path();
         if path.to_string_lossy().ends_with(&format!("-{id}")) && !id.is_empty() {

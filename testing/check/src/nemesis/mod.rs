@@ -10,6 +10,7 @@ mod faults;
 mod followers;
 mod gap;
 mod losses;
+mod power;
 mod staged;
 
 use std::{
@@ -27,6 +28,7 @@ use tokio::runtime::Runtime;
 pub use faults::Passing;
 pub use followers::OfFollowers;
 pub use losses::Lasting;
+pub use power::volumes;
 pub use staged::{GRACE, Staged};
 
 use crate::{

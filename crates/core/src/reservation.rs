@@ -4,6 +4,7 @@
 //! 1. The node writes a [marker](crate::control::Control::Reservation), which reserves the stamp
 //!    just after it. Whoever holds the marker stamps beyond that.
 //! 2. Each member [answers](Answer) once it holds the marker, and the node fetches what they name.
+//!    A term's older bundles may still be pending then, so it also waits for a [later one](end_of_term).
 //! 3. The node commits under the reserved stamp, if its [`Basis`] is still what it planned on.
 //!
 //! Meanwhile the [schedule](crate::writer::Schedule::reserve) holds back all that would spoil step 3.
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
 use crate::fleet_state::FleetState;
-use crate::ids::{HlcTimestamp, MemberId, OriginId};
+use crate::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 use crate::txn::Txn;
 
 /// The stamp that a marker reserves, or any other transaction's own.
@@ -50,6 +51,13 @@ impl Answer {
         ends.extend(own);
         Self { started, schema_number: fleet_state.schema_number(), ends }
     }
+}
+
+/// Stands among the [ends](Answer::ends) for the open term, which no member answers for. No node holds it, so only
+/// a bundle beyond the reserved stamp passes it. Stamps rise from bundle to bundle, across terms too, and a term
+/// that opens after the members' answers stamps later than its decree.
+pub fn end_of_term(fleet_state: &FleetState) -> Option<HlcTimestamp> {
+    fleet_state.term().map(|term| HlcTimestamp { time: Micros::MAX, origin: term.id })
 }
 
 /// What a node held when it planned a transaction.

@@ -62,6 +62,8 @@ pub enum Role {
     EarlyUndo,
     Write,
     Undo(Undo),
+    /// Of a term that the node has led. No earlier entry has a stamp that is later by more than this.
+    Bundle(Micros),
 }
 
 /// The transactions that a node held at one moment.
@@ -122,7 +124,7 @@ struct Head<'a, H> {
     before_bytes: Option<usize>,
 }
 
-/// Only the last two are of format 6, and the third is no longer written.
+/// Only the last three are of format 6, and the third is no longer written.
 #[derive(Serialize, Deserialize)]
 enum Ties<H> {
     None,
@@ -130,12 +132,20 @@ enum Ties<H> {
     BuiltOn(H, Option<HlcTimestamp>),
     Write,
     Undo(Undo, Option<HlcTimestamp>),
+    Bundle(Micros),
 }
 
 impl Entry {
     /// The times in which it is its origin's only write.
     pub fn span(&self) -> Span {
         Span { origin: self.stamp.origin, after: self.previous, until: self.stamp.time }
+    }
+
+    /// Whether neither it nor any entry before it is later than this.
+    pub(crate) fn ends_by(&self, time: Micros) -> bool {
+        let lag = if let Role::Bundle(lag) = self.source.role { lag } else { 0 };
+        // Stamps rise, but for a migration's, which has no previous write.
+        self.stamp.time + lag <= time && self.previous > 0
     }
 
     /// About how many bytes it takes.
@@ -165,6 +175,7 @@ impl Encoder {
                 Role::Early | Role::EarlyUndo => undoes.map_or(Ties::None, Ties::Undoes),
                 Role::Write => Ties::Write,
                 Role::Undo(undo) => Ties::Undo(undo, *undoes),
+                Role::Bundle(lag) => Ties::Bundle(lag),
             },
             before_bytes: entry.before.as_ref().map(Bytes::len),
         };
@@ -196,6 +207,7 @@ pub(crate) fn decode(mut file: Bytes) -> impl Iterator<Item = Entry> {
             Ties::Undoes(it) | Ties::BuiltOn(_, Some(it)) => (Role::EarlyUndo, Some(it)),
             Ties::Write => (Role::Write, None),
             Ties::Undo(undo, undoes) => (Role::Undo(undo), undoes),
+            Ties::Bundle(lag) => (Role::Bundle(lag), None),
         };
         let entry = Entry {
             stamp: head.stamp,

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::control::{Control, Decree, MigrationRows};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{MemberId, Micros, OriginId};
+use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 use meshrow_core::rows::EffectReader;
 use meshrow_core::txn::Txn;
 use meshrow_model::TableChanges;
@@ -22,7 +22,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::files::{self, Files};
 use crate::runs::Runs;
 use crate::tally::Tally;
-use crate::{Bounds, Entry, Held};
+use crate::{Bounds, Entry, Held, Role};
 
 const RUNS: &str = "runs";
 /// Entries, but for those of undos, are dropped while this much memory waits for the disk.
@@ -49,6 +49,8 @@ pub struct History {
     held: Mutex<Option<(Arc<Held>, Instant)>>,
     /// The rows of this node's latest migration, until its decree comes.
     drafted: Mutex<Option<Entry>>,
+    /// Who has written in each of the leader's pending bundles.
+    pub(crate) writers: Mutex<BTreeMap<HlcTimestamp, String>>,
     /// Each client's row changes since the process started.
     written: Mutex<BTreeMap<String, Tally>>,
     thread: Mutex<Option<JoinHandle<()>>>,
@@ -89,6 +91,7 @@ impl History {
             runs: Mutex::new(runs),
             held: Mutex::default(),
             drafted: Mutex::default(),
+            writers: Mutex::default(),
             written: Mutex::default(),
             thread: Mutex::default(),
         })
@@ -103,8 +106,7 @@ impl History {
     ) {
         self.runs.lock().begin(member, origin, fleet_state);
         *self.held.lock() = None;
-        self.queue.lock().has_unsaved_runs = true;
-        self.wake.notify_one();
+        self.save_runs_soon();
         let (mut thread, history) = (self.thread.lock(), self.clone());
         if thread.is_none() {
             let started =
@@ -118,9 +120,13 @@ impl History {
     pub fn set_clock(&self, now: Micros, level_at: Micros) {
         if self.runs.lock().leads.note(now, level_at) {
             self.runs.lock().leads.forget_until(self.expired_until(now));
-            self.queue.lock().has_unsaved_runs = true;
-            self.wake.notify_one();
+            self.save_runs_soon();
         }
+    }
+
+    pub(crate) fn save_runs_soon(&self) {
+        self.queue.lock().has_unsaved_runs = true;
+        self.wake.notify_one();
     }
 
     /// Saves what is queued, and ends the thread.
@@ -217,7 +223,8 @@ impl History {
 
     /// Drops the entries that are saved, and counts their rows.
     fn count_saved(&self) {
-        let entries = std::mem::take(&mut self.queue.lock().uncounted);
+        let mut entries = std::mem::take(&mut self.queue.lock().uncounted);
+        entries.retain(|it| !matches!(it.source.role, Role::Bundle(_)));
         let (mut written, mut effects) = (self.written.lock(), EffectReader::new(&[]));
         for run in entries.chunk_by(|a, b| a.source.client == b.source.client) {
             let tally = written.entry(run[0].source.client.clone()).or_default();

@@ -2,6 +2,7 @@
 //! reasons.
 //!
 //! Each node keeps a [`History`] of its own transactions only, with the values that they replaced.
+//! A leader of the linearizable tables keeps its bundles too.
 //! To list the fleet's history, a node asks every member. It then compares the time ranges that the
 //! answers cover ([`Spans`]) with what each origin is known to have written. So missing history
 //! always shows as a gap.
@@ -17,6 +18,7 @@ mod list;
 mod runs;
 mod spans;
 mod tally;
+mod terms;
 pub mod undo;
 
 use meshrow_model::{ApiError, Code};

@@ -1,5 +1,6 @@
 //! Finds transactions in one node's history.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use meshrow_core::fleet_state::FleetState;
@@ -11,6 +12,7 @@ use meshrow_store::{Caller, Schema, key_bytes_under};
 use serde::{Deserialize, Serialize};
 
 use crate::tally::Tally;
+use crate::terms::BETWEEN_NAMES;
 use crate::{Entry, Held, History, Role, Spans, unreadable};
 
 /// Which transactions to list.
@@ -140,6 +142,13 @@ impl Rows<'_> {
 }
 
 impl Entry {
+    fn is_by(&self, client: &str) -> bool {
+        match self.source.role {
+            Role::Bundle(_) => self.source.client.split(BETWEEN_NAMES).any(|it| it == client),
+            _ => self.source.client == client,
+        }
+    }
+
     /// The transaction that it undoes. One by which 0.5.0 finished an undo names no origin.
     fn undoes(&self) -> Option<HlcTimestamp> {
         self.source.undoes.filter(|it| it.origin != OriginId(0))
@@ -187,12 +196,17 @@ impl History {
         };
         let last_writes = origins.iter().filter_map(last_write).filter(|it| it.time > 0).collect();
         let mut listed = Listed { transactions: Vec::new(), covered, origins, last_writes };
+        // Once there are enough, only a later one could take the place of one of them.
+        let mut oldest = None;
         for entry in self.newest_first(filter.after, now) {
+            if oldest.is_some_and(|time| entry.ends_by(time)) {
+                break;
+            }
             listed.covered.add(entry.span());
             let undoes = if filter.only_undos { entry.source.undoes } else { entry.undoes() };
             let is_candidate = filter.has_time(entry.stamp.time, leads.time_of(entry.stamp.time))
                 && entry.rows.len() as u64 >= filter.min_rows
-                && filter.client.as_ref().is_none_or(|it| *it == entry.source.client)
+                && filter.client.as_ref().is_none_or(|it| entry.is_by(it))
                 && (!filter.only_undos || undoes.is_some())
                 && fleet_state.has_record_of(entry.stamp);
             if !is_candidate {
@@ -210,10 +224,12 @@ impl History {
             // An undo may change no row.
             let least = filter.min_rows.max((rows.is_some() || !entry.rows.is_empty()).into());
             listed.transactions.extend((matches >= least).then_some(found));
-            if listed.transactions.len() > filter.limit {
-                break;
+            if listed.transactions.len() > filter.limit && oldest.is_none() {
+                oldest = listed.transactions.iter().map(|it| it.time).min();
             }
         }
+        listed.transactions.sort_by_key(|it| Reverse(it.time));
+        listed.transactions.truncate(filter.limit + 1);
         Ok(listed)
     }
 
@@ -241,10 +257,8 @@ impl History {
 
     /// All entries later than `after`, and some others.
     pub(crate) fn newest_first(&self, after: Micros, now: Micros) -> impl Iterator<Item = Entry> {
-        // Stamps rise, but for a migration's, which has no previous write.
-        let is_past = move |entry: &Entry| entry.stamp.time <= after && entry.previous > 0;
         let segments = self.segments().into_iter().rev();
         let all = segments.flat_map(move |number| self.read(number, now).into_iter().rev());
-        all.take_while(move |entry| !is_past(entry))
+        all.take_while(move |entry| !entry.ends_by(after))
     }
 }

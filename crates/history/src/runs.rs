@@ -1,4 +1,4 @@
-//! The origins that have run on this directory.
+//! The origins that have run on this directory, and the terms that they have led.
 //!
 //! Once an origin is closed, the fleet remembers only when it ended. This remembers when it last wrote,
 //! so that the time in between does not count as a gap.
@@ -62,6 +62,16 @@ impl Runs {
         }
         self.ends.insert(origin, (0, 0));
         self.left_at.remove(&origin);
+    }
+
+    pub fn has(&self, origin: OriginId) -> bool {
+        self.ends.contains_key(&origin)
+    }
+
+    /// Adds a term that one of them has led, with the times of its last write and its last bundle.
+    pub fn lead(&mut self, term: OriginId, end: (Micros, Micros)) {
+        self.ends.insert(term, end);
+        self.left_at.insert(term, 0);
     }
 
     pub fn origins(&self) -> Vec<OriginId> {

@@ -68,6 +68,14 @@ impl Prepared {
         let routing = self.made_for.routing();
         self.reads.iter().chain(&self.writes).any(|table| routing.is_linearizable(table))
     }
+
+    pub fn reads_more_than_it_writes(&self) -> bool {
+        self.reads.iter().any(|table| Some(table) != self.writes.as_ref())
+    }
+
+    pub fn writes_linearizable(&self) -> bool {
+        self.writes.iter().any(|table| self.made_for.routing().is_linearizable(table))
+    }
 }
 
 /// One statement, and what its meaning depends on.

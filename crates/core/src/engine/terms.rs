@@ -6,12 +6,13 @@ use std::sync::Arc;
 use crate::control::{Control, Decree};
 use crate::engine::Action;
 use crate::engine::node::Node;
-use crate::ids::{HlcTimestamp, MILLI, MemberId, Micros, OriginId};
+use crate::ids::{HlcTimestamp, MILLI, MemberId, Micros, OriginId, SECOND};
 use crate::term::{
     Answer, Bundle, Ground, Handover, Input, Message, Output, Participant, Run, Task, Term,
 };
 use crate::txn::Txn;
 use crate::wire;
+use crate::writer::LARGE_BYTES;
 
 /// After a message about claims, the node reads its frames at once for this long.
 const ALERT: Micros = 200 * MILLI;
@@ -20,6 +21,7 @@ pub struct Terms {
     participant: Participant,
     wake_at: Option<Micros>,
     alert_until: Micros,
+    surveys_at: Micros,
     /// Bundles that are committed, and have yet to be spread and applied.
     committed: Vec<Txn>,
     proposal: Option<Decree>,
@@ -36,6 +38,7 @@ impl Terms {
             participant: Participant::new(run_of(node), saved),
             wake_at: node.durable.term().map(|_| 0),
             alert_until: 0,
+            surveys_at: 0,
             committed: Vec::new(),
             proposal: None,
             is_proposing: false,
@@ -82,6 +85,10 @@ impl Terms {
     }
 
     pub fn tick(&mut self, node: &mut Node, now: Micros) {
+        if now >= self.surveys_at && node.durable.term().is_some() {
+            self.surveys_at = now + SECOND;
+            self.take(node, now, Input::Survey);
+        }
         let outputs = self.participant.poll(now, &View { node, now });
         self.wake_at = self.participant.wake_at(now);
         self.carry_out(node, now, outputs);
@@ -89,6 +96,18 @@ impl Terms {
 
     /// The node has applied these.
     pub fn on_progress(&mut self, node: &mut Node, txns: &[Txn]) {
+        for txn in txns {
+            let is_own = txn.id().origin == node.origin;
+            // A run's start follows writes whose sizes it does not know. A bundle is on the acceptors already.
+            if txn.encoded_len() >= LARGE_BYTES && txn.sealed_by_bundle().is_none()
+                || is_own && txn.id().version == 1
+            {
+                self.participant.note_large(txn.stamp());
+            }
+            if is_own && txn.control().is_none() {
+                self.participant.note_followed(txn.deps());
+            }
+        }
         if !self.is_idle() || txns.iter().any(|txn| txn.sealed_by_bundle().is_some()) {
             self.wake(node);
         }

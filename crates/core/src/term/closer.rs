@@ -45,7 +45,8 @@ impl Closer {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, term: &Term, wish: Option<Wish>) {
+    /// A `better` run leads the next term in this one's place.
+    pub fn poll(&mut self, cx: &mut Context, term: &Term, wish: Option<Wish>, better: Option<Run>) {
         // An answer stays true, but its node may since have lost what this one would have to fetch.
         self.answers.retain(|_, (_, came)| cx.now < *came + PATIENCE);
         let is_silent = cx.silence > SILENCE && cx.silence > SILENCE + cx.ground.rank() * STAGGER;
@@ -68,9 +69,15 @@ impl Closer {
         if cx.now >= self.proposes_at {
             let mut handover =
                 if cx.ground.is_broken() { self.census(cx) } else { self.handover(cx, term) };
-            handover.iter_mut().filter(|_| wish == Some(Wish::End)).for_each(|it| {
-                it.acceptors.clear();
-            });
+            if let Some(Handover { leader, acceptors, .. }) = &mut handover {
+                // It may have crashed with the leader.
+                let is_up = |it: &Run| wish.is_some() || self.answers.contains_key(it);
+                *leader =
+                    better.filter(|it| acceptors.contains(it) && is_up(it)).unwrap_or(*leader);
+                if wish == Some(Wish::End) {
+                    acceptors.clear();
+                }
+            }
             self.propose(cx, handover);
         }
     }

@@ -4,11 +4,16 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use super::{Answer, Context, Ground, Message, PATIENCE, Request, SILENCE, TICK, Task, in_frames};
-use crate::ids::{MILLI, Micros, OriginId};
+use super::spread::Spread;
+use super::{
+    Answer, Context, Ground, Message, PATIENCE, Request, SILENCE, TICK, Task, Term, in_frames,
+};
+use crate::ids::{HlcTimestamp, MILLI, Micros, OriginId, SECOND};
 
 /// A request that has no reply is sent again after this long. It is longer than any round trip.
 const REPEAT: Micros = 600 * MILLI;
+/// While the term lives, a request may wait this long for large writes to spread.
+const SPREAD_TIME: Micros = 30 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Forwarder {
@@ -19,12 +24,15 @@ pub(super) struct Forwarder {
     /// The attempts that have run in each term and slot, with their results.
     replies: BTreeMap<(OriginId, u64), Vec<(u64, Bytes)>>,
     reviews_at: Micros,
+    pub spread: Spread,
 }
 
 struct Attempt {
     ticket: u64,
     request: Request,
     began: Micros,
+    /// The large writes that it follows.
+    awaited: Vec<HlcTimestamp>,
     /// To which term it was sent, and when first.
     sent: Option<(OriginId, Micros)>,
     /// When to send it again, unless it has a reply.
@@ -43,7 +51,9 @@ impl Forwarder {
     pub fn submit(&mut self, began: Micros, ticket: u64, request: Request) {
         self.next += 1;
         self.unsent.push(self.next);
-        let attempt = Attempt { ticket, request, began, sent: None, repeats_at: None };
+        let awaited =
+            if request.body.is_empty() { Vec::new() } else { self.spread.awaited(&request.after) };
+        let attempt = Attempt { ticket, request, began, awaited, sent: None, repeats_at: None };
         self.attempts.insert(self.next, attempt);
     }
 
@@ -59,7 +69,7 @@ impl Forwarder {
         self.settle(cx);
         // What is never sent can be refused for certain.
         let term = cx.ground.term().filter(|_| cx.silence <= SILENCE && !cx.ground.is_broken());
-        let mut due = if term.is_some() { std::mem::take(&mut self.unsent) } else { Vec::new() };
+        let mut due = term.map_or_else(Vec::new, |term| self.take_unsent(cx, term));
         if cx.now >= self.reviews_at {
             self.reviews_at = cx.now + TICK / 2;
             let is_unanswered = |it: &Attempt| {
@@ -67,7 +77,7 @@ impl Forwarder {
                     && it.sent.map(|it| it.0) == term.map(|it| it.id)
             };
             due.extend(self.attempts.iter().filter(|it| is_unanswered(it.1)).map(|it| *it.0));
-            self.give_up(cx, &due);
+            self.give_up(cx, &due, if term.is_some() { SPREAD_TIME } else { PATIENCE });
         }
         let (Some(term), Some(&oldest)) = (term, self.attempts.keys().next()) else { return };
         let requests = due.into_iter().filter_map(|number| {
@@ -79,6 +89,14 @@ impl Forwarder {
         for requests in in_frames(requests, |it| it.1.size()) {
             cx.send(term.leader.member, Message::Forward { term: term.id, oldest, requests });
         }
+    }
+
+    /// Leaves those that wait for large writes.
+    fn take_unsent(&mut self, cx: &mut Context, term: &Term) -> Vec<u64> {
+        let Self { attempts, unsent, spread, .. } = self;
+        spread.poll(cx, term, unsent.iter().flat_map(|it| &attempts[it].awaited));
+        let is_free = |it: &mut u64| !attempts[it].awaited.iter().any(|it| spread.may_lack(it));
+        unsent.extract_if(.., is_free).collect()
     }
 
     fn settle(&mut self, cx: &mut Context) {
@@ -98,12 +116,12 @@ impl Forwarder {
         }
     }
 
-    /// Those that are `due` get their chance first.
-    fn give_up(&mut self, cx: &mut Context, due: &[u64]) {
+    /// Those that are `due` get their chance first. The other unsent ones may wait for `unsent_time`.
+    fn give_up(&mut self, cx: &mut Context, due: &[u64], unsent_time: Micros) {
         let now = cx.now;
         let is_overdue = |number: &u64, it: &mut Attempt| match it.sent {
             Some((_, at)) => now >= at + PATIENCE,
-            None => now >= it.began + PATIENCE && !due.contains(number),
+            None => now >= it.began + unsent_time && !due.contains(number),
         };
         let overdue = Vec::from_iter(self.attempts.extract_if(.., is_overdue));
         if overdue.is_empty() {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::Remoteness;
 use crate::bundle::{Bundle, Handover, Run, Term};
 use crate::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 
@@ -77,6 +78,18 @@ pub enum Message {
         term: OriginId,
         holding: Holding,
     },
+    /// Asks whether an acceptor has applied these writes.
+    Seek(Vec<HlcTimestamp>),
+    Holds(Vec<HlcTimestamp>),
+    /// From one voter to another, with what the sender has found of its own place.
+    Ping {
+        sent: Micros,
+        remoteness: Option<Remoteness>,
+    },
+    Pong {
+        to: OriginId,
+        sent: Micros,
+    },
 }
 
 /// The state of a participant's node. All that it shows as applied must survive a power cut.
@@ -116,6 +129,8 @@ pub enum Input {
         slot: u64,
     },
     Ran(Ran),
+    /// A second has passed, so it is time to look for a better placed leader.
+    Survey,
 }
 
 /// The outcome of [`Task::Execute`].

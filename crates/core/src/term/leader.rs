@@ -22,6 +22,8 @@ pub(super) struct Leader {
     pub term: Term,
     /// Whether some acceptor has left the term.
     pub is_declined: bool,
+    /// Whether it has found a better placed acceptor.
+    pub is_moving: bool,
     /// Whether the last bundle found no linearizable table.
     pub is_needless: bool,
     desk: Desk,
@@ -55,6 +57,7 @@ impl Leader {
         Self {
             term: term.clone(),
             is_declined: false,
+            is_moving: false,
             is_needless: false,
             desk: Desk::new(term.id),
             tidies_at: 0,
@@ -78,10 +81,11 @@ impl Leader {
         self.desk
     }
 
-    /// Whether a new term would have other acceptors, or more that take part.
+    /// Whether a new term would have other acceptors, more that take part, or a better leader.
     pub fn is_outdated(&self, cx: &Context) -> bool {
         let (voters, acceptors) = (cx.ground.voters(), &self.term.acceptors);
         self.is_declined
+            || self.is_moving
             || self.is_needless
             || voters.len() != acceptors.len()
             || voters.iter().any(|it| !acceptors.contains(it))

@@ -4,14 +4,14 @@
 //! the *leader*. A restarted voter is another run, so it neither accepts nor leads in that term. A
 //! rolled-back disk is therefore only a crash, with no votes to recover.
 //!
-//! 1. A client's node [forwards](forwarder) its request.
+//! 1. A client's node [forwards](forwarder) its request, once any large write before it has [spread].
 //! 2. The [leader] runs requests on a private copy, and puts their effects in a *bundle*. Bundles are
 //!    the transactions of the term's origin, and their versions are the *slots*.
 //! 3. Each [acceptor] saves the bundle. Once most have, the leader publishes it.
 //! 4. The client's node answers once it has applied that bundle.
 //!
 //! A voter [closes](closer) a silent term. It stops the acceptors, and proposes the next term with
-//! the longest tail of bundles that they hold.
+//! the longest tail of bundles that they hold. A leader closes its own for one that is better [placed](placement).
 //!
 //! No published bundle is lost while fewer than half of the acceptors have been wiped, rolled back,
 //! cloned or retired. Beyond that, or after force, the term is *broken*: it keeps what the surviving members have
@@ -23,6 +23,8 @@ mod desk;
 mod forwarder;
 mod io;
 mod leader;
+mod placement;
+mod spread;
 
 use std::sync::Arc;
 
@@ -33,8 +35,10 @@ use self::desk::{Desk, NO_SLOT};
 use self::forwarder::Forwarder;
 pub use self::io::{Answer, Ground, Holding, Input, Message, Output, Ran, Request, Task};
 use self::leader::Leader;
+use self::placement::Placement;
+pub use self::placement::Remoteness;
 pub use crate::bundle::{Bundle, Handover, Run, Term};
-use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
+use crate::ids::{HlcTimestamp, MILLI, MemberId, Micros, OriginId, SECOND};
 
 /// A node that has applied no bundle for this long forwards nothing, and a voter closes the term.
 const SILENCE: Micros = 1_500 * MILLI;
@@ -61,6 +65,9 @@ pub struct Participant {
     /// That of the last term which this run has led.
     former: Option<Desk>,
     closer: Closer,
+    placement: Placement,
+    /// Messages that have overtaken the decree of their term, and their size.
+    premature: (Vec<(Run, Message)>, usize),
 }
 
 /// What the parts share during one call.
@@ -110,7 +117,19 @@ impl Participant {
             leader: None,
             former: None,
             closer: Closer::default(),
+            placement: Placement::default(),
+            premature: Default::default(),
         }
+    }
+
+    /// The node has applied a write that may take long to reach its peers.
+    pub fn note_large(&mut self, stamp: HlcTimestamp) {
+        self.forwarder.spread.note_large(stamp);
+    }
+
+    /// The node has made a write with these dependencies.
+    pub fn note_followed(&mut self, deps: &[HlcTimestamp]) {
+        self.forwarder.spread.note_followed(deps);
     }
 
     /// `now` is on a steady clock. Carry the outputs out in order, and [`poll`](Self::poll) soon. Inputs that come
@@ -126,6 +145,7 @@ impl Participant {
                     leader.on_ran(&mut cx, ran);
                 }
             }
+            Input::Survey => self.placement.survey(&mut cx),
         }
         cx.out
     }
@@ -136,12 +156,14 @@ impl Participant {
         self.forwarder.poll(&mut cx);
         if let Some(term) = ground.term() {
             self.acceptor.poll(&mut cx, term);
+            let better = self.placement.better(&term.acceptors);
             let wish = self.leader.as_mut().and_then(|leader| {
                 leader.poll(&mut cx);
                 let wish = if leader.is_needless { Wish::End } else { Wish::Renew };
+                leader.is_moving |= better.is_some();
                 leader.is_outdated(&cx).then_some(wish)
             });
-            self.closer.poll(&mut cx, term, wish);
+            self.closer.poll(&mut cx, term, wish, better);
         } else if self.forwarder.has_unsent() {
             self.closer.open(&mut cx);
         }
@@ -174,11 +196,15 @@ impl Participant {
         if old.map(|it| it.0) != place.map(|it| it.0) {
             self.closer = Closer::default();
             self.acceptor.enter_term();
+            self.placement.enter_term(now, ground.term().map(|it| it.leader.member));
             if let Some(leader) = self.leader.take() {
                 self.former = Some(leader.resign(&mut cx));
             }
             let led = ground.term().filter(|term| term.leader == self.me);
             self.leader = led.map(|term| Leader::new(&cx, term));
+            for (from, message) in std::mem::take(&mut self.premature).0 {
+                self.dispatch(&mut cx, from, message);
+            }
         }
         cx
     }
@@ -187,7 +213,24 @@ impl Participant {
         self.leader.as_mut().filter(|it| it.term.id == term)
     }
 
+    /// Keeps what a new term has sent too soon, which would otherwise have to be sent again.
     fn receive(&mut self, cx: &mut Context, from: Run, message: Message) {
+        let (term, size) = match &message {
+            Message::Accept(bundle) => (bundle.term(), bundle.size()),
+            Message::Forward { term, requests, .. } => {
+                (*term, requests.iter().map(|it| it.1.size()).sum())
+            }
+            _ => return self.dispatch(cx, from, message),
+        };
+        if self.place.is_some_and(|it| it.0 == term) || cx.ground.end_of(term).is_some() {
+            self.dispatch(cx, from, message);
+        } else if self.premature.1 < WINDOW_BYTES {
+            self.premature.0.push((from, message));
+            self.premature.1 += size_of::<(Run, Message)>() + size;
+        }
+    }
+
+    fn dispatch(&mut self, cx: &mut Context, from: Run, message: Message) {
         match message {
             Message::Forward { term, oldest, requests } => {
                 if let Some(leader) = self.leader_of(term) {
@@ -216,6 +259,20 @@ impl Participant {
             }
             Message::Stop { term } => self.acceptor.on_stop(cx, from, term),
             Message::Stopped { term, holding } => self.closer.on_stopped(cx, from, term, holding),
+            Message::Seek(stamps) => {
+                if cx.ground.holds(&stamps) {
+                    cx.send(from.member, Message::Holds(stamps));
+                }
+            }
+            Message::Holds(stamps) => self.forwarder.spread.on_holds(from.member, &stamps),
+            Message::Ping { sent, remoteness } => {
+                self.placement.on_ping(cx.now, from, remoteness);
+                cx.send(from.member, Message::Pong { to: from.origin, sent });
+            }
+            Message::Pong { to, sent } if to == cx.me.origin => {
+                self.placement.on_pong(cx.now, from.member, sent)
+            }
+            Message::Pong { .. } => {}
         }
     }
 }

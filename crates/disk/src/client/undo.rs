@@ -8,6 +8,7 @@ use std::sync::{Arc, mpsc};
 
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::reservation::end_of_term;
 use meshrow_core::txn::Txn;
 use meshrow_history::undo::{Commit, Round, Stop};
 use meshrow_history::{Source, unreadable};
@@ -142,9 +143,10 @@ impl<'a> UndoWriter<'a> {
     }
 
     /// As [`Schedule::complete_reservation`](meshrow_core::writer::Schedule::complete_reservation).
-    pub fn complete(&self, ends: &[HlcTimestamp]) -> bool {
+    pub fn complete(&self, ends: &[HlcTimestamp], awaits_term: bool) -> bool {
         let fleet_state = self.shared.committed.lock().fleet_state.clone();
-        self.shared.queue.lock().schedule.complete_reservation(&fleet_state, ends)
+        let ends = [ends, end_of_term(&fleet_state).filter(|_| awaits_term).as_slice()].concat();
+        self.shared.queue.lock().schedule.complete_reservation(&fleet_state, &ends)
     }
 
     pub fn release(&self) {

@@ -33,7 +33,10 @@ pub fn run(link: &Link, tasks: &Receiver<Option<Task>>) {
                     sequencer.run(link, (stamp, slot), &requests)
                 }));
                 let ran = ran.unwrap_or_else(|_| Err(Error::Storage("it met a bug".into())));
-                ran.map(|ran| link.shared.emit(link.origin, Event::Term(Input::Ran(ran))))
+                ran.map(|ran| {
+                    link.shared.history.note_writers(ran.stamp, sequencer.take_writers());
+                    link.shared.emit(link.origin, Event::Term(Input::Ran(ran)))
+                })
             }
             _ => return,
         };

@@ -75,7 +75,7 @@ pub struct Batch<'a> {
     charged: Duration,
     /// What the last job cost on another thread.
     cost_aside: Duration,
-    /// For the history of its clients' writes.
+    /// For the history of its clients' writes, and of the bundles that it has led.
     entries: Vec<Entry>,
 }
 
@@ -142,6 +142,7 @@ impl Storage for Batch<'_> {
         if txn.id().origin == self.origin {
             retries::note_own_start(&self.shared.db_path, txn, &self.replica.fleet_state);
         }
+        self.entries.extend(self.shared.history.watch_terms(txn, &self.replica.fleet_state));
         let note = self.witness.note_for(txn, self.replica, || self.shared.time_of_day())?;
         let note = note.unwrap_or_default();
         self.replica.record(txn, &note)?;

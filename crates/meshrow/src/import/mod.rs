@@ -74,6 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             twins::check(&client, &source, &live).await.context("nothing was imported")?;
         }
         let indexes = objects::create_missing(&client, &source, &live, args.replace).await?;
+        let complete = live_schema(&client).await?;
         changes.iter().for_each(|change| remark(format!("Converting {change}")));
         let total = source.tables.iter().map(|table| table.rows).sum();
         let bar =
@@ -90,8 +91,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let target = live.table(&table.name).filter(|it| made_up_key(table, it).is_none());
             let tail = target.map(|it| overwriting(table, it));
             let tail = tail.filter(|_| args.replace).unwrap_or_default();
-            let mut sender = Sender::new(&client);
-            let copy = source.for_each_batch(table, async |batch| {
+            let is_linearizable = complete.table(&table.name).is_some_and(|it| it.is_linearizable());
+            let mut sender = Sender::new(&client, is_linearizable);
+            let copy = source.for_each_batch(table, sender.room, async |batch| {
                 let Batch { tuples, params, rows, .. } = batch;
                 let statement = Statement::new(format!("{head} VALUES {tuples}{tail}"), params);
                 sender.send(statement, rows).await?;

@@ -10,11 +10,16 @@ use tokio::task::JoinHandle;
 const UNDER_WAY: usize = 6;
 /// A transaction ends at either size. A node would run one of many more rows twice.
 const TRANSACTION: (u64, usize) = (2000, 1 << 20);
+/// The leader of the linearizable tables runs all claims in turn, and limits their time and size.
+const FOR_LEADER: (u64, usize) = (500, meshrow_store::MAX_FORWARDED_BYTES / 4);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const MAX_TRIES: u32 = 300;
 
 pub struct Sender<'a> {
     client: &'a Client,
+    most_rows: u64,
+    /// Only a transaction of one statement is larger.
+    pub room: usize,
     /// The next transaction, with its rows and its size.
     gathered: (Vec<Statement>, u64, usize),
     /// Oldest first, each with its count of rows.
@@ -24,16 +29,23 @@ pub struct Sender<'a> {
 }
 
 impl<'a> Sender<'a> {
-    pub fn new(client: &'a Client) -> Self {
-        Self { client, gathered: Default::default(), under_way: VecDeque::new(), rows: 0 }
+    pub fn new(client: &'a Client, is_linearizable: bool) -> Self {
+        let (most_rows, room) =
+            if is_linearizable { FOR_LEADER } else { (TRANSACTION.0, usize::MAX) };
+        let (gathered, under_way) = Default::default();
+        Self { client, most_rows, room, gathered, under_way, rows: 0 }
     }
 
     /// The error may be an earlier insert's.
     pub async fn send(&mut self, statement: Statement, rows: u64) -> Result<()> {
+        if self.gathered.2 + statement.size() > self.room {
+            self.start();
+            self.wait_until(UNDER_WAY).await?;
+        }
         let (statements, all_rows, size) = &mut self.gathered;
         (*all_rows, *size) = (*all_rows + rows, *size + statement.size());
         statements.push(statement);
-        if *all_rows < TRANSACTION.0 && *size < TRANSACTION.1 {
+        if *all_rows < self.most_rows && *size < TRANSACTION.1 {
             return Ok(());
         }
         // Very long values would take too much memory otherwise.

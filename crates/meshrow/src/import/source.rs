@@ -182,10 +182,12 @@ impl Source {
         Ok(self.conn.prepare(&sql)?)
     }
 
-    /// Gives the damage at which the reading ended, if any.
+    /// Gives the damage at which the reading ended, if any. A batch's parameters take at most `room`, unless it has
+    /// only one row.
     pub async fn for_each_batch(
         &self,
         table: &Table,
+        room: usize,
         mut take: impl AsyncFnMut(Batch) -> Result<()>,
     ) -> Result<Option<String>> {
         let mut statement = self.select(table)?;
@@ -197,7 +199,11 @@ impl Source {
                 Err(error) if is_damage(&error) => break Some(error.to_string()),
                 Err(error) => return Err(error.into()),
             };
-            batch.push((0..table.columns.len()).map(|column| row.get_ref_unwrap(column)));
+            let cells = || (0..table.columns.len()).map(|column| row.get_ref_unwrap(column));
+            if batch.rows > 0 && batch.most_with(cells()) > room {
+                take(std::mem::take(&mut batch)).await?;
+            }
+            batch.push(cells());
             if batch.bytes >= BATCH_BYTES
                 || batch.params.len() >= BATCH_VALUES
                 || batch.rows >= BATCH_ROWS
@@ -339,6 +345,12 @@ impl Table {
 }
 
 impl Batch {
+    /// The most that its parameters would take with one more row. A byte may be sent as two digits.
+    fn most_with<'a>(&self, cells: impl ExactSizeIterator<Item = ValueRef<'a>>) -> usize {
+        let values = self.params.len() + cells.len();
+        2 * (self.bytes + cells.map(size_of_cell).sum::<usize>()) + values * size_of::<Value>()
+    }
+
     fn push<'a>(&mut self, cells: impl Iterator<Item = ValueRef<'a>>) {
         self.tuples += if self.rows == 0 { "(" } else { ",(" };
         for (at, cell) in cells.enumerate() {
@@ -351,7 +363,7 @@ impl Batch {
 
     /// Adds a parameter, and gives the SQL that stands for it.
     fn bind(&mut self, cell: ValueRef) -> &'static str {
-        self.bytes += cell.as_bytes().map_or(8, <[u8]>::len);
+        self.bytes += size_of_cell(cell);
         let is_crowded = self.bytes > CROWDED_BYTES;
         let mut as_bytes = |bytes: &[u8], [whole, split]: [&'static str; 2]| {
             if !is_crowded {
@@ -382,6 +394,10 @@ impl Batch {
         self.params.push(value);
         mark
     }
+}
+
+fn size_of_cell(cell: ValueRef) -> usize {
+    cell.as_bytes().map_or(8, <[u8]>::len)
 }
 
 /// JSON spells a control character with six bytes, so a long row of them would not fit in a request.

@@ -7,15 +7,18 @@ use std::time::{Duration, Instant};
 use serde_json::{Value, json};
 
 use crate::grants::{As, node_with_tokens};
-use crate::harness::{BINARY, Http, Reply, TestFleet, eventually};
+use crate::harness::{BINARY, Http, Reply, TestFleet, eventually, numbers};
 
 const HOSTS: &str = "CREATE TABLE hosts (name TEXT PRIMARY KEY, app TEXT NOT NULL, ip TEXT UNIQUE, \
                      n INTEGER NOT NULL DEFAULT 0) WITH (consistency = 'linearizable')";
-const BUMP: &str = "INSERT INTO hosts (name, app, n) VALUES ('counter', '', 1) \
+pub const BUMP: &str = "INSERT INTO hosts (name, app, n) VALUES ('counter', '', 1) \
                     ON CONFLICT (name) DO UPDATE SET n = n + 1 RETURNING n";
 
-fn fleet(nodes: usize) -> TestFleet {
-    let fleet = TestFleet::up(nodes, 1);
+pub fn fleet(nodes: usize) -> TestFleet {
+    with_hosts(TestFleet::up(nodes, 1))
+}
+
+pub fn with_hosts(fleet: TestFleet) -> TestFleet {
     let token = fleet.n(0).migrate(HOSTS).token();
     fleet.all().iter().for_each(|node| _ = node.rows_after(&token, "SELECT * FROM hosts"));
     decided(&fleet.n(0), "first", "DELETE FROM hosts").ok();
@@ -23,7 +26,7 @@ fn fleet(nodes: usize) -> TestFleet {
 }
 
 /// Asks until the write is decided, as a client does while a leader is being chosen.
-fn decided(node: &Http, key: &str, sql: &str) -> Reply {
+pub fn decided(node: &Http, key: &str, sql: &str) -> Reply {
     let mut reply = None;
     eventually("the write is decided", || {
         let status = reply.insert(node.write_keyed(key, "", sql)).status;
@@ -44,7 +47,7 @@ fn returned(reply: &Reply) -> u64 {
     reply.ok()["results"][0]["rows"][0][0].as_u64().unwrap()
 }
 
-fn leader(fleet: &TestFleet) -> usize {
+pub fn leader(fleet: &TestFleet) -> usize {
     fleet.n(0).status()["leader"].as_str().unwrap()[1..].parse().unwrap()
 }
 
@@ -119,6 +122,21 @@ fn a_transaction_on_both_kinds_of_table_takes_effect_whole_or_not_at_all() {
 }
 
 #[test]
+fn a_token_covers_the_plain_rows_that_its_transaction_read_on_the_leader() {
+    let fleet = fleet(3);
+    let (leading, other) = (fleet.n(leader(&fleet)), fleet.n((leader(&fleet) + 1) % 3));
+    decided(&other, "0", BUMP).ok();
+    let copy = "UPDATE hosts SET n = (SELECT count(*) FROM items) RETURNING n";
+    for round in 1..=3 {
+        let rows = format!("SELECT i + {round} * 1000000, randomblob(100) FROM n");
+        leading.write(&format!("{} INSERT INTO items {rows}", numbers(50_000))).ok();
+        let reply = decided(&other, &round.to_string(), copy);
+        let shown = other.rows_after(&reply.token(), "SELECT count(*) FROM items");
+        assert!(shown[0][0].as_u64().unwrap() >= returned(&reply), "{shown} after {reply:?}");
+    }
+}
+
+#[test]
 fn claims_outlive_their_leader_and_the_whole_fleet() {
     let fleet = fleet(3);
     assert_eq!(returned(&decided(&fleet.n(1), "1", BUMP)), 1);
@@ -152,6 +170,41 @@ fn a_minority_refuses_claims_and_current_reads_and_goes_on_with_the_rest() {
     node.query("level=linearizable", "SELECT * FROM hosts").refused(503, "no_majority", "");
     node.write("INSERT INTO items VALUES (1, 1)").ok();
     assert_eq!(node.rows("SELECT count(*) FROM hosts"), json!([[0]]));
+}
+
+#[test]
+fn a_write_that_counts_the_rows_of_a_claim_needs_the_leader() {
+    let fleet = fleet(3);
+    let token = fleet.n(2).migrate("CREATE VIEW apps AS SELECT app FROM hosts").token();
+    fleet.n(2).rows_after(&token, "SELECT 1");
+    decided(&fleet.n(2), "1", "INSERT INTO hosts (name, app) VALUES ('a', 'mine')").ok();
+    let guarded = |source: &str| {
+        let guard = format!("SELECT 1 FROM {source} WHERE app = 'mine'");
+        let sql = json!([{"query": guard, "expect_rows": 1}, "REPLACE INTO items VALUES (1, 1)"]);
+        fleet.n(2).post("/v1/transactions", sql)
+    };
+    eventually("it passes", || guarded("hosts").status == 200);
+    fleet.partition("n2").unwrap();
+    decided(&fleet.n(0), "2", "UPDATE hosts SET app = 'theirs'").ok();
+    assert!(["hosts", "apps"].iter().all(|it| matches!(guarded(it).status, 500 | 503)));
+    fleet.heal().unwrap();
+    eventually("it misses", || guarded("apps").status == 409);
+}
+
+#[test]
+fn a_node_that_has_missed_the_first_such_table_gives_no_old_row_at_that_level() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, read) = (fleet.n(0), "SELECT value FROM items");
+    fleet.n(2).rows_after(&node.write("INSERT INTO items VALUES (1, 'old')").token(), read);
+    assert_eq!(current(&fleet.n(2), read), json!([["old"]]));
+    fleet.partition("n2").unwrap();
+    let anew = "CREATE TABLE items (id INT PRIMARY KEY, value) WITH (consistency = 'linearizable')";
+    node.migrate("DROP TABLE items").ok();
+    node.migrate(anew).ok();
+    decided(&node, "1", "INSERT INTO items VALUES (1, 'new')").ok();
+    fleet.n(2).query("level=linearizable", read).refused(503, "no_majority", "");
+    fleet.heal().unwrap();
+    assert_eq!(current(&fleet.n(2), read), json!([["new"]]));
 }
 
 #[test]
@@ -286,6 +339,22 @@ fn a_dump_or_a_backup_brings_its_unique_values_to_another_fleet() {
         let second = "INSERT INTO hosts (name, app, ip) VALUES ('b', '', 'x')";
         decided(&target.n(0), "1", second).refused(409, "constraint", "hosts.ip");
     }
+}
+
+#[test]
+fn an_import_of_wide_rows_keeps_within_the_leaders_limit() {
+    let (fleet, dir) = (fleet(1), tempfile::tempdir().unwrap());
+    let path = dir.path().join("wide.db");
+    let rows = "SELECT i, printf('%.*c', iif(i % 100, 10000, 900000), 'x') FROM n";
+    let fill = format!("{} INSERT INTO hosts {rows}", numbers(300));
+    let file = rusqlite::Connection::open(&path).unwrap();
+    file.execute_batch(&format!("CREATE TABLE hosts (name TEXT PRIMARY KEY, app TEXT); {fill}"))
+        .unwrap();
+    let mut import = Command::new(BINARY);
+    let output = import.args(["import", "--url", &fleet.n(0).url]).arg(&path).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let sizes = current(&fleet.n(0), "SELECT count(*), sum(length(app)) FROM hosts");
+    assert_eq!(sizes, json!([[300, 297 * 10_000 + 3 * 900_000]]));
 }
 
 #[test]

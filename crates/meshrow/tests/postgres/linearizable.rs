@@ -71,4 +71,12 @@ async fn without_a_majority_only_reads_that_need_no_leader_go_on() {
         "1,1,1"
     );
     assert_eq!(state(b.batch_execute(&format!("BEGIN; {count}")).await), "57000");
+    let copy = "UPDATE accounts SET balance = (SELECT max(n) FROM users)";
+    send(&b, &format!("ROLLBACK; {copy}")).await;
+    send(&b, "SET meshrow.level = linearizable").await;
+    assert_eq!(state(b.batch_execute(copy).await), "57000");
+    assert_eq!(state(b.execute(copy, &[]).await), "57000");
+    // It may have become linearizable, unknown to this node.
+    assert_eq!(state(b.batch_execute("SELECT * FROM accounts").await), "57000");
+    send(&b, "UPDATE accounts SET balance = balance + 1").await;
 }

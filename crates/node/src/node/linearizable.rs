@@ -1,13 +1,14 @@
 //! Sends writes to the leader of the linearizable tables, and makes reads wait until they are current.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code, WriteReply};
 use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::term::{Answer, Request};
 use meshrow_core::token::Token;
-use meshrow_disk::{Written, check_key_length, time_of_key};
+use meshrow_disk::{Found, Written, check_key_length, time_of_key};
 use meshrow_store::{Decision, Forwarded, Schema, Script, Statements};
 use tokio::sync::Semaphore;
 
@@ -18,6 +19,7 @@ use crate::gate::Gate;
 
 /// The KiB of requests that may wait for the leader at one time. Each takes at least one.
 const MAX_WAITING_KIB: usize = 32 << 10;
+const PATIENCE: Duration = Duration::from_secs(2);
 const NO_LEADER: &str = "this node is in touch with no leader that has a majority of the voters";
 
 pub(super) struct Waiting(Semaphore);
@@ -36,13 +38,29 @@ impl Node {
             return Err(ApiError::new(Code::Forbidden, error));
         }
         self.admit(Gate::admits_reads)?;
-        if !self.latest_schema().await?.routing().has_any() {
-            return Ok(());
+        let refusal =
+            || ApiError::new(Code::NoMajority, format!("the read was not run: {NO_LEADER}"));
+        let has_any = async || self.latest_schema().await.map(|it| it.routing().has_any());
+        if !has_any().await? {
+            // The fleet may have such a table all the same, even under the name of a plain one here.
+            self.0.engine.barrier(PATIENCE, false).await.map_err(|_| refusal())?;
+            if !has_any().await? {
+                return Ok(());
+            }
         }
         match self.forward(Request { after: Vec::new(), body: Bytes::new() }).await? {
             Answer::Decided(_) => Ok(()),
-            _ => Err(ApiError::new(Code::NoMajority, format!("the read was not run: {NO_LEADER}"))),
+            _ => Err(refusal()),
         }
+    }
+
+    /// Has the leader make a bundle once its copy holds these writes. Says whether this node has applied that.
+    pub(super) async fn pass_leader(&self, after: Vec<HlcTimestamp>) -> bool {
+        self.0.disk.with_fleet_state(|it| it.term().is_none())
+            || matches!(
+                self.forward(Request { after, body: Bytes::new() }).await,
+                Ok(Answer::Decided(_))
+            )
     }
 
     pub(super) async fn write_by_leader(
@@ -95,13 +113,13 @@ impl Node {
             true => Vec::new(),
             false => self.0.disk.with_fleet_state(causes).ok_or_else(|| self.not_ready())?.concat(),
         };
-        let decision = match self.forward(Request { after, body }).await? {
+        let mut decision = match self.forward(Request { after, body }).await? {
             Answer::Decided(decision) => Decision::decode(&decision)?,
             Answer::NoMajority => {
-                return Err(ApiError::new(
-                    Code::NoMajority,
-                    format!("nothing was written: {NO_LEADER}"),
-                ));
+                let error = format!(
+                    "nothing was written: {NO_LEADER}, or those lack a large write that it follows"
+                );
+                return Err(ApiError::new(Code::NoMajority, error));
             }
             Answer::Unknown => {
                 let error = "the write went to the leader, and no decision came in time. It may or \
@@ -110,9 +128,10 @@ impl Node {
             }
         };
         options.caller.owe(decision.row_count);
+        let found = decision.found.take().filter(|it| !it.is_sealed()).map(Found::new);
         let (token, (txn, results)) = (decision.stamp, decision.into_results()?);
         // Even if it changed nothing, its token must cover the bundles that it saw.
-        let (changed, bytes, found, repeated) = (true, 0, None, false);
+        let (changed, bytes, repeated) = (true, 0, false);
         let written = Written { results, txn, token, changed, bytes, found, repeated };
         let reply = pending.acknowledge(Saved::Transaction(&written), cancel).await?;
         Ok(WriteReply { results: written.results, time: started.elapsed().as_secs_f64(), ..reply })

@@ -116,10 +116,11 @@ impl Session {
                 }
             }
             let lines = all.iter().filter_map(|it| match it {
-                Last::ForWriter(_, line) => Some(line.clone()),
+                Last::ForWriter(prepared, line) => Some((&**prepared, line.clone())),
                 Last::Done(_) => None,
             });
-            let lines = lines.collect();
+            let (prepared, lines): (Vec<_>, _) = lines.unzip();
+            self.await_level(&prepared).await?;
             self.commit(lines).await.inspect_err(|error| {
                 // As if a statement had failed, and so the COMMIT had been skipped.
                 if explicit && has_written_nothing(error) {

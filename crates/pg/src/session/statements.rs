@@ -88,12 +88,27 @@ impl Session {
         Ok(Outcome { rows: self.link.attend(pin!(query)).await?.finish()?, tag: Tag::Select })
     }
 
-    /// Brings the node's linearizable tables up to date, if the statement uses any.
+    /// Brings the node's linearizable tables up to date, if the statement uses any. At that level the node's own
+    /// schema is no proof that a table is plain.
     async fn await_claims(&mut self, prepared: &Prepared) -> Result<()> {
-        if !prepared.uses_linearizable() {
+        let asks =
+            self.settings.level == Level::Linearizable && prepared.reads_more_than_it_writes();
+        if !asks && !prepared.uses_linearizable() {
             return Ok(());
         }
         Box::pin(self.link.attend(self.server.node.await_claims())).await
+    }
+
+    /// The same at the level `linearizable`, for statements that run with their commit. The leader needs no such wait.
+    pub(super) async fn await_level(&mut self, last: &[&Prepared]) -> Result<()> {
+        let is_local = || !last.iter().any(|it| it.writes_linearizable());
+        if self.settings.level == Level::Linearizable
+            && is_local()
+            && let Some(reading) = last.iter().find(|it| it.reads_more_than_it_writes())
+        {
+            self.await_claims(reading).await?;
+        }
+        Ok(())
     }
 
     async fn read_own_changes(
@@ -209,6 +224,7 @@ impl Session {
         last: bool,
     ) -> Result<StatementResult> {
         if self.commits(last) {
+            self.await_level(&[prepared]).await?;
             return Ok(self.commit(vec![line]).await?.pop().unwrap_or_default());
         }
         self.await_claims(prepared).await?;

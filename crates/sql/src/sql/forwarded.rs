@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meshrow_core::ids::{HlcTimestamp, Micros, TxnId};
+use meshrow_core::token::Position;
 use meshrow_model::{ApiError, Code, Statement, StatementResult, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -242,6 +243,8 @@ pub(crate) struct Outcome {
 pub struct Decision {
     /// Of the bundle that it came in.
     pub stamp: HlcTimestamp,
+    /// What the leader's copy held, if the transaction may have read ordinary tables. Its node may lack that.
+    pub found: Option<Position>,
     /// The rows that it has changed just now.
     pub row_count: u64,
     pub(crate) outcome: Outcome,

@@ -301,7 +301,7 @@ impl Statements {
     pub fn for_leader(&self) -> Option<Arc<Schema>> {
         let (schema, _) = self.converted.as_ref()?;
         let routing = Some(schema.routing()).filter(|it| it.has_any())?;
-        self.given.iter().any(|it| routing.writes(&it.sql)).then(|| schema.clone())
+        self.given.iter().any(|it| routing.needs_leader(it)).then(|| schema.clone())
     }
 
     /// As the previous release spelled them for the hash of an idempotency key.
@@ -325,7 +325,7 @@ impl Statements {
                 Ok(Cow::Borrowed(changed[at].as_ref().unwrap_or(&self.given[at])))
             }
             // It would have gone to the leader. Here it could find no row, and so pass the capture.
-            _ if schema.routing().writes(&self.given[at].sql) => Err(changed()),
+            _ if schema.routing().needs_leader(&self.given[at]) => Err(changed()),
             _ => schema.fit(&self.given[at], None, &self.caller),
         }
     }

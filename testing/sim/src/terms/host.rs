@@ -146,6 +146,15 @@ impl World {
         self.handle(node, None);
         let delay = self.rng.u64(..200);
         self.in_run(delay, node, move |world| world.gossip(node));
+        if self.has_moves {
+            self.survey(node);
+        }
+    }
+
+    /// It does so often, so that leaders move within a history.
+    fn survey(&mut self, node: usize) {
+        self.handle(node, Input::Survey);
+        self.in_run(300, node, move |world| world.survey(node));
     }
 
     pub(super) fn kill(&mut self, node: usize) {

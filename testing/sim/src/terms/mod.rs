@@ -27,6 +27,8 @@ use self::replication::{Decree, Plain};
 
 /// All times are in milliseconds.
 const FAULTS_END: u64 = 20_000;
+/// From this seed on, leaders move to quicker voters, and nodes know which of their writes are large.
+const MOVES_FROM: u64 = 500;
 
 /// How often each thing of note happened.
 pub type Counts = BTreeMap<&'static str, u64>;
@@ -49,6 +51,7 @@ struct World {
     decrees: BTreeMap<u64, Rc<Decree>>,
     last_term: u64,
     faults: Faults,
+    has_moves: bool,
     cut: BTreeSet<(usize, usize)>,
     ops: Vec<Op>,
     /// A bundle's rows are an index into these.
@@ -106,6 +109,7 @@ impl World {
         let mut world = Self {
             nodes: members.iter().map(|member| Node::new(*member, &mut rng)).collect(),
             faults: Faults::draw(&mut rng),
+            has_moves: seed >= MOVES_FROM,
             rng,
             now: 0,
             events: BTreeMap::new(),

@@ -258,6 +258,8 @@ impl World {
         // The others are large, and spread more slowly.
         if self.chance(0.7) {
             self.broadcast(node, &Packet::Entries(Vec::new(), vec![stamp]));
+        } else if self.has_moves {
+            self.nodes[node].participant.iter_mut().for_each(|it| it.note_large(stamp));
         }
     }
 }

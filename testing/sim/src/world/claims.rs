@@ -70,6 +70,11 @@ impl World {
         Some(ticket)
     }
 
+    /// The answer to a [claim](Self::claim), once there is one.
+    pub fn answer_to(&self, ticket: u64) -> Option<&Answer> {
+        self.history.claims.answers.get(&ticket)
+    }
+
     pub(super) fn on_term_task(&mut self, host: Host, task: Task) {
         match task {
             Task::Answer(ticket, answer) => self.on_answer(host, ticket, answer),

@@ -2,6 +2,7 @@
 
 mod admission;
 mod churn;
+mod claims;
 mod clocks;
 mod cloned_voters;
 mod decoders;

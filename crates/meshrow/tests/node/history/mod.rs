@@ -1,5 +1,6 @@
 //! History, undo and the change feed.
 
+mod bundles;
 mod faults;
 mod feed;
 mod listing;

@@ -92,7 +92,7 @@ fn they_are_kept_too_if_the_undos_node_is_killed_just_after_its_commit_and_is_as
     });
 }
 
-fn time_of(reply: &serde_json::Value) -> u64 {
+pub fn time_of(reply: &serde_json::Value) -> u64 {
     let token: meshrow_core::token::Token = reply["token"].as_str().unwrap().parse().unwrap();
     token.write.unwrap().time
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use meshrow_api::{ApiError, Code, History, HistoryEntry, HistoryGap, Purged, Unasked};
-use meshrow_core::fleet_state::FleetState;
+use meshrow_core::fleet_state::{FleetState, TERMS};
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 use meshrow_core::token::Token;
 use meshrow_history::{Ages, Filter, Listed, Span, Spans};
@@ -94,10 +94,10 @@ impl Node {
         }
         // Each of these writes was in its node's history before it came here.
         let (writes, members) = self.0.disk.with_fleet_state(|it| {
-            (
-                Spans::of_writes(it),
-                HashMap::<_, _>::from_iter(it.origins().iter().map(|(id, run)| (*id, run.member))),
-            )
+            let runs = it.origins().iter().map(|(id, run)| (*id, run.member));
+            let led = it.term().map(|term| (term.id, term.leader.member));
+            let members = runs.filter(|run| run.1 != TERMS).chain(led);
+            (Spans::of_writes(it), HashMap::<_, _>::from_iter(members))
         });
         let Survey { mut history, covered, answered, .. } =
             self.survey(&holders, (&filter, caller)).await;

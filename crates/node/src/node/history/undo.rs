@@ -59,6 +59,11 @@ fn gone(stamp: HlcTimestamp) -> ApiError {
     ApiError::new(Code::TokenExpired, error)
 }
 
+fn linearizable(stamp: HlcTimestamp) -> ApiError {
+    let error = format!("{stamp} wrote a linearizable table, so it cannot be undone");
+    ApiError::new(Code::Forbidden, error)
+}
+
 impl Node {
     /// Undoes a transaction, on whichever node made it.
     pub async fn undo(
@@ -132,8 +137,7 @@ impl Node {
             (it.origins().get(&stamp.origin).map(|run| run.member), it.holds(stamp))
         });
         if member == Some(TERMS) {
-            let error = format!("{stamp} wrote a linearizable table, so it cannot be undone");
-            return Err(ApiError::new(Code::Forbidden, error));
+            return Err(linearizable(stamp));
         }
         let (holders, token, mut unasked) = (self.holders(), stamp.to_string(), Vec::new());
         let (mut answers, mut found) = (self.ask_holders::<Listed>(&holders, &question), None);
@@ -226,6 +230,7 @@ impl Node {
         let described = entry.describe(schema.catalog(), caller, |_| {})?;
         let (target, stands) = match entry.source.role {
             Role::Undo(undo) => (find(undo.target)?, !undo.stands),
+            Role::Bundle(_) => return Err(linearizable(stamp)),
             _ => (entry, false),
         };
         for changes in target.describe(schema.catalog(), Caller::unlimited(), |_| {})?.tables {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use meshrow_api::words::some_of;
 use meshrow_api::{ApiError, Code, Unasked};
-use meshrow_core::fleet_state::FleetState;
+use meshrow_core::fleet_state::{FleetState, TERMS};
 use meshrow_core::ids::{HlcTimestamp, MemberId, OriginId};
 use meshrow_core::reservation::{Answer, marker_of};
 use meshrow_core::token::Token;
@@ -36,6 +36,12 @@ const SEARCHES_AT_ONCE: usize = 16;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// After a reservation in vain, the node's writes go on for this long.
 const REST: Duration = Duration::from_millis(400);
+
+/// The leader counts as one more member, which may be absent.
+const LEADER: &str = "the leader of the linearizable tables";
+const UNDECIDED: &str = "it decided nothing in time";
+/// A change of leader can cost one try.
+const LEADER_TRIES: usize = 3;
 
 /// A member's answer, with the origins that have run on it.
 pub(super) type Met = (Answer, Vec<OriginId>);
@@ -95,6 +101,20 @@ impl<'a> UndoHost<'a> {
         self.look(|it| answer.ends.iter().all(|end| it.satisfies(*end)))
     }
 
+    fn passes_leader(&self) -> bool {
+        self.absent.iter().any(|it| it.0 == TERMS)
+    }
+
+    /// Step 1, for the leader's copy of the tables, which can be older than its node's.
+    async fn meet_leader(&self, writes: Vec<HlcTimestamp>) -> bool {
+        for _ in 0..LEADER_TRIES {
+            if self.node.pass_leader(writes.clone()).await {
+                return true;
+            }
+        }
+        false
+    }
+
     /// The members whose histories may have writes of these origins.
     fn holders_of(&self, origins: HashSet<OriginId>) -> impl Iterator<Item = &Holder> {
         let claimed = HashSet::from_iter(self.met.iter().flat_map(|it| &it.1).copied());
@@ -119,8 +139,10 @@ impl<'a> UndoHost<'a> {
     }
 
     pub fn unasked(&self, absent: &[Absent]) -> Vec<Unasked> {
-        let name =
-            |id: &MemberId| self.look(|it| it.name_of(*id).map_or(id.to_string(), Into::into));
+        let name = |id: &MemberId| match *id {
+            TERMS => LEADER.into(),
+            id => self.look(|it| it.name_of(id).map_or(id.to_string(), Into::into)),
+        };
         let unasked = |(id, reason): &Absent| Unasked { node: name(id), reason: reason.clone() };
         let mut all = Vec::from_iter(absent.iter().map(unasked));
         all.sort_by(|a, b| by_name(&a.node).cmp(&by_name(&b.node)));
@@ -136,6 +158,7 @@ impl Host for UndoHost<'_> {
     async fn meet(&mut self, except: &[Absent]) -> Vec<Absent> {
         let (node, mut holders) = (self.node, self.node.holders());
         holders.retain(|holder| except.iter().all(|it| it.0 != holder.id));
+        let writes = self.look(FleetState::frontier);
         let question = Question::Meet(node.position().to_string(), CATCH_UP_TIME);
         let answers: Vec<_> = node.ask_holders::<Met>(&holders, &question).collect().await;
         let all = || answers.iter().filter_map(|it| it.1.as_ref().ok());
@@ -149,6 +172,9 @@ impl Host for UndoHost<'_> {
                 Ok(_) => self.absent.push((holder.id, "its writes do not arrive".into())),
                 Err(failure) => self.absent.push((holder.id, holder.unasked(failure).reason)),
             }
+        }
+        if !self.passes_leader() && !self.meet_leader(writes).await {
+            self.absent.push((TERMS, UNDECIDED.into()));
         }
         self.absent.clone()
     }
@@ -246,10 +272,16 @@ impl Host for UndoHost<'_> {
         if !until(ANSWER_TIME, || self.writer().reserve()).await {
             return Err(Stop::Again("large transactions kept arriving"));
         }
+        let awaits_term = !self.passes_leader();
         let (writer, mut answers) = (&*self.writer(), Vec::new());
         let gather = async {
             until(ANSWER_TIME, || writer.reserved() != Some(None)).await;
             let stamp = writer.reserved()??;
+            if awaits_term {
+                // The answer comes only after the reservation. This just spares waiting for the leader's next beat.
+                let node = node.clone();
+                tokio::spawn(async move { node.pass_leader(vec![marker_of(stamp)]).await });
+            }
             let question = Question::Meet(Token::from(marker_of(stamp)).to_string(), ANSWER_TIME);
             let mut coming = node.ask_holders::<Met>(&holders, &question);
             while let Some((holder, answer)) = coming.next().await {
@@ -257,7 +289,8 @@ impl Host for UndoHost<'_> {
             }
             let ends = Vec::from_iter(answers.iter().flat_map(|it| &it.1.ends).copied());
             let has_all = answers.len() == members.len();
-            (has_all && until(ANSWER_TIME, || writer.complete(&ends)).await).then_some(stamp)
+            let is_complete = || writer.complete(&ends, awaits_term);
+            (has_all && until(ANSWER_TIME, is_complete).await).then_some(stamp)
         };
         if let Ok(Some(stamp)) = timeout(ANSWER_TIME, gather).await {
             return Ok(Ok((stamp, answers)));
@@ -269,7 +302,14 @@ impl Host for UndoHost<'_> {
         let has_answered = |id| answers.iter().any(|it| it.0 == id && self.holds(&it.1));
         let late = members.iter().filter(|id| me.is_some_and(has_answered) && !has_answered(**id));
         let reason = format!("it did not answer within {} ms", ANSWER_TIME.as_millis());
-        Ok(Err(late.map(|id| (*id, reason.clone())).collect()))
+        let mut late = Vec::from_iter(late.map(|id| (*id, reason.clone())));
+        if awaits_term
+            && self.look(|it| it.term().is_some())
+            && members.iter().all(|id| has_answered(*id))
+        {
+            late.push((TERMS, UNDECIDED.into()));
+        }
+        Ok(Err(late))
     }
 
     async fn commit(&mut self, commit: Commit) -> Result<(), Stop> {

@@ -6,7 +6,7 @@
 mod knowledge;
 mod outcomes;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -62,6 +62,8 @@ pub struct Sequencer {
     pending: VecDeque<Pending>,
     outcomes: Outcomes,
     callers: Vec<(Sender, Caller)>,
+    /// The names of those whose transactions have changed rows in the last bundle.
+    writers: BTreeSet<String>,
     /// How far the tables were pruned when a bundle last said so.
     pruned: Micros,
 }
@@ -96,8 +98,14 @@ impl Sequencer {
             pending: VecDeque::new(),
             outcomes: Outcomes::default(),
             callers: Vec::new(),
+            writers: BTreeSet::new(),
             pruned: 0,
         }
+    }
+
+    /// The names of the access tokens whose transactions have changed rows since the last call.
+    pub fn take_writers(&mut self) -> BTreeSet<String> {
+        std::mem::take(&mut self.writers)
     }
 
     /// When to call [`let_go`](Self::let_go), unless more work comes first.
@@ -123,7 +131,13 @@ impl Sequencer {
     ) -> Result<Ran> {
         let (schema_number, sealed) = live.place();
         let is_stale = self.workspace.is_none() || schema_number != self.schema_number;
-        if is_stale || self.lets_go_at().is_some_and(|at| at <= Instant::now()) {
+        // With an empty request, an undo makes sure that no later one runs without its causes.
+        let is_ahead = |it: &Request| it.body.is_empty() && self.lacks(&it.after);
+        if is_stale
+            || self
+                .lets_go_at()
+                .is_some_and(|at| at <= Instant::now() || requests.iter().any(is_ahead))
+        {
             self.let_go()?;
         }
         if !is_stale && requests.iter().all(|it| it.body.is_empty()) {
@@ -150,11 +164,10 @@ impl Sequencer {
     ) -> Result<Option<Ran>> {
         let decode = |it: &Request| (!it.body.is_empty()).then(|| Forwarded::decode(&it.body));
         let forwarded = Vec::from_iter(requests.iter().map(decode));
-        let lacks_causes = |(request, it): (&Request, &Option<Result<Forwarded, _>>)| {
-            matches!(it, Some(Ok(it)) if it.is_mixed)
-                && !request.after.iter().all(|dep| self.seen().satisfies(*dep))
-        };
-        if self.shown_at.is_none() || requests.iter().zip(&forwarded).any(lacks_causes) {
+        let mixed =
+            Vec::from_iter(forwarded.iter().map(|it| matches!(it, Some(Ok(it)) if it.is_mixed)));
+        let lacks_causes = |(it, is_mixed): (&Request, &bool)| *is_mixed && self.lacks(&it.after);
+        if self.shown_at.is_none() || requests.iter().zip(&mixed).any(lacks_causes) {
             self.renew(live, stamp)?;
         }
         let txn = TxnId { origin: stamp.origin, version: slot };
@@ -179,11 +192,13 @@ impl Sequencer {
         let (stamp, rows) =
             (last.stamp, rows::encode(last.effects.iter().cloned().chain(saved)).into());
         self.pending.push_back(last);
-        let encode = |it: Option<(Outcome, u64)>| {
+        let position = mixed.contains(&true).then(|| self.seen().position());
+        let encode = |(it, is_mixed): (Option<(Outcome, u64)>, bool)| {
             let Some((outcome, row_count)) = it else { return Ok(Bytes::new()) };
-            encoded(&Decision { stamp, row_count, outcome }).map(Bytes::from)
+            let found = position.as_ref().filter(|_| is_mixed).cloned();
+            encoded(&Decision { stamp, found, row_count, outcome }).map(Bytes::from)
         };
-        let results = decided.into_iter().map(encode).collect::<Result<_>>()?;
+        let results = decided.into_iter().zip(mixed).map(encode).collect::<Result<_>>()?;
         let (sealed, is_needless) = (self.seen().prune_point(), self.is_needless());
         Ok(Some(Ran { stamp, sealed, rows, deps, results, is_needless }))
     }
@@ -208,12 +223,15 @@ impl Sequencer {
             return Ok((earlier.unwrap_or_else(refused), 0));
         }
         let caller = self.caller(&forwarded.sender);
-        let request = forwarded.into_request(caller, &schema).map_err(Error::Client);
+        let request = forwarded.into_request(caller.clone(), &schema).map_err(Error::Client);
         let (outcome, row_count) = match request.and_then(|it| self.attempt(&it)) {
             Ok(Local { results, rows, row_count, .. }) => {
                 *bytes += rows.len();
                 self.pending.back_mut().expect("one is open").effects.extend(rows::decode(&rows)?);
                 let txn = (row_count > 0).then_some(txn);
+                if txn.is_some() && !self.writers.contains(caller.name()) {
+                    self.writers.insert(caller.name().into());
+                }
                 (Outcome { txn, results: Ok(Json(results)) }, row_count)
             }
             Err(Error::Client(error)) if error.code != Code::Timeout => (refused(error), 0),
@@ -305,6 +323,11 @@ impl Sequencer {
         self.callers.drain(..self.callers.len().saturating_sub(MAX_CALLERS));
         self.callers.push((sender.clone(), sender.caller()));
         self.caller(sender)
+    }
+
+    /// It must have been shown a commit.
+    fn lacks(&self, writes: &[HlcTimestamp]) -> bool {
+        !writes.iter().all(|it| self.seen().satisfies(*it))
     }
 
     fn is_needless(&self) -> bool {

@@ -41,6 +41,9 @@ fn takes_part(fleet_state: &FleetState, member: MemberId) -> bool {
 pub struct Strict {
     /// This node's unconfirmed writes, by request id (*ticket*).
     confirming: BTreeMap<u64, Confirmation>,
+    /// The [deadline](Confirmation::deadline) of each of those, and its ticket. Thousands may wait,
+    /// so a turn of the engine looks only at those that are due.
+    deadlines: BTreeSet<(Micros, u64)>,
     watched: BTreeMap<(u64, Address), Watch>,
     /// When an asker may next be asked for its summary.
     summary_at: Micros,
@@ -107,11 +110,26 @@ impl Strict {
             ask_at: 0,
             expires,
         };
-        self.confirming.insert(confirmation.hold.ticket, confirmation);
+        self.add(confirmation);
+    }
+
+    fn add(&mut self, waiting: Confirmation) {
+        let ticket = waiting.hold.ticket;
+        self.remove(ticket);
+        self.deadlines.insert((waiting.deadline(), ticket));
+        self.confirming.insert(ticket, waiting);
+    }
+
+    fn remove(&mut self, ticket: u64) -> Option<Confirmation> {
+        let waiting = self.confirming.remove(&ticket)?;
+        self.deadlines.remove(&(waiting.deadline(), ticket));
+        Some(waiting)
     }
 
     pub fn stop_confirming(&mut self, is_abandoned: impl Fn(u64) -> bool) {
-        self.confirming.retain(|_, waiting| !is_abandoned(waiting.request));
+        for (ticket, waiting) in self.confirming.extract_if(.., |_, it| is_abandoned(it.request)) {
+            self.deadlines.remove(&(waiting.deadline(), ticket));
+        }
     }
 
     pub fn on_hold(
@@ -187,12 +205,11 @@ impl Strict {
         if node.durable.is_admitted_after(member, waiting.decree) {
             // The same disk may have answered before under its old member id, and would count
             // twice. So start again with a new ticket, which no earlier answer can carry.
-            let mut waiting = self.confirming.remove(&ticket).expect("it was just found");
+            let mut waiting = self.remove(ticket).expect("it was just found");
             (waiting.hold.ticket, waiting.decree) =
                 (node.rng.u64(..), node.durable.decree_number());
             (waiting.holders, waiting.ask_at) = (Vec::new(), 0);
-            self.confirming.insert(waiting.hold.ticket, waiting);
-            return;
+            return self.add(waiting);
         }
         // Count a member that has moved only once, and likewise a machine that has rejoined as a
         // new member. Drop any that has been retired, replaced or suspended since it answered.
@@ -207,27 +224,27 @@ impl Strict {
         let is_spread =
             !waiting.needs_other_region || waiting.holders.iter().any(|it| it.elsewhere);
         if holders >= STRICT_COPIES && is_spread {
-            self.confirming.remove(&ticket);
+            self.remove(ticket);
             node.out.act(Action::Confirmed { request, confirmed: true, holders });
         }
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        self.confirming.values().map(|waiting| waiting.ask_at.min(waiting.expires)).min()
+        self.deadlines.first().map(|(deadline, _)| *deadline)
     }
 
     pub fn tick(&mut self, now: Micros, circle: Circle, out: &mut Outbox) {
-        self.confirming.retain(|_, waiting| {
+        let due: BTreeSet<_> = self.deadlines.range(..=(now, u64::MAX)).map(|it| it.1).collect();
+        for ticket in due {
+            let mut waiting = self.remove(ticket).expect("each deadline has its write");
             if waiting.expires <= now {
                 let (request, holders) = (waiting.request, waiting.holders.len());
                 out.act(Action::Confirmed { request, confirmed: false, holders });
-                return false;
-            }
-            if waiting.ask_at <= now {
+            } else {
                 waiting.ask(now, circle, out);
+                self.add(waiting);
             }
-            true
-        });
+        }
     }
 
     /// Drops stopping peers' requests. This node is stopping too, so it cannot promise to keep
@@ -251,6 +268,10 @@ impl Strict {
 }
 
 impl Confirmation {
+    fn deadline(&self) -> Micros {
+        self.ask_at.min(self.expires)
+    }
+
     fn ask(&mut self, now: Micros, circle: Circle, out: &mut Outbox) {
         let width = MAX_ASKED.min(FIRST_ASKED << self.rounds.min(4));
         // Later rounds also try other regions, in case this one is failing as a whole.

@@ -161,9 +161,14 @@ impl View {
 impl Catalog {
     /// Reads the catalog of a node's database. One that never had a change has an empty catalog.
     pub fn load(conn: &Connection) -> Result<Self, Error> {
+        Self::from_text(&Self::load_text(conn)?)
+    }
+
+    /// The first half of [`load`](Self::load), and the quicker by far.
+    pub fn load_text(conn: &Connection) -> Result<String, Error> {
         let stored = "SELECT 1 FROM main.sqlite_schema WHERE name = '_meshrow_schema'";
         if !conn.prepare(stored)?.exists([])? {
-            return Ok(Self::default());
+            return Self::default().to_text();
         }
         let (format, json): (u32, String) =
             conn.query_row("SELECT format, catalog FROM main._meshrow_schema", [], |row| {
@@ -174,7 +179,15 @@ impl Catalog {
                 "the catalog has format {format}, and this Meshrow reads format {FORMAT}"
             )));
         }
-        serde_json::from_str(&json).map_err(|error| Error::Format(error.to_string()))
+        Ok(json)
+    }
+
+    pub fn from_text(json: &str) -> Result<Self, Error> {
+        serde_json::from_str(json).map_err(|error| Error::Format(error.to_string()))
+    }
+
+    fn to_text(&self) -> Result<String, Error> {
+        serde_json::to_string(self).map_err(|error| Error::Format(error.to_string()))
     }
 
     /// The schema that `ddl` builds from nothing. Its ids and version are not a live fleet's.
@@ -196,7 +209,7 @@ impl Catalog {
     }
 
     pub(crate) fn store(&self, conn: &Connection) -> Result<(), Error> {
-        let json = serde_json::to_string(self).map_err(|error| Error::Format(error.to_string()))?;
+        let json = self.to_text()?;
         conn.execute_batch(
             "CREATE TABLE IF NOT EXISTS main._meshrow_schema (format INTEGER, catalog TEXT);
              DELETE FROM main._meshrow_schema",

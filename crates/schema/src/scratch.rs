@@ -7,9 +7,13 @@ use std::sync::mpsc::{self, Receiver};
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
+use rusqlite::types::Value;
 
 use crate::lexer::{outermost, tokenize};
 use crate::{Catalog, Error};
+
+/// SQLite scans its table of the schema for each object that it creates. So that is emptied after this many.
+const MOST_LISTED: usize = 64;
 
 /// A connection that can tell what a query uses.
 pub(crate) struct Scratch {
@@ -40,9 +44,7 @@ impl Scratch {
         // A "string" in double quotes would turn into a column once a column took that name.
         conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DDL, false)?;
         conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
-        for sql in catalog.statements() {
-            conn.execute(sql, [])?;
-        }
+        build(&conn, catalog)?;
         let (sender, seen) = mpsc::channel();
         conn.authorizer(Some(move |context: AuthContext<'_>| {
             let _ = match context.action {
@@ -99,6 +101,30 @@ impl Scratch {
         }
         Ok(uses)
     }
+}
+
+/// Takes time in the number of objects, and not in its square. SQLite remembers those that it no longer lists.
+fn build(conn: &Connection, catalog: &Catalog) -> rusqlite::Result<()> {
+    let set_writable = |is| conn.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, is);
+    let (all, mut unlisted) = (Vec::from_iter(catalog.statements()), Vec::new());
+    for some in all.chunks(MOST_LISTED) {
+        some.iter().try_for_each(|sql| conn.execute(sql, []).map(drop))?;
+        if all.len() <= MOST_LISTED {
+            return Ok(());
+        }
+        let mut listed = conn.prepare("SELECT * FROM sqlite_schema ORDER BY rowid")?;
+        for row in listed.query_map([], |row| row.try_into())? {
+            let row: (Value, Value, Value, Value, Value) = row?;
+            unlisted.push(row);
+        }
+        set_writable(true)?;
+        conn.execute("DELETE FROM sqlite_schema", [])?;
+        set_writable(false)?;
+    }
+    set_writable(true)?;
+    let mut list = conn.prepare("INSERT INTO sqlite_schema VALUES (?, ?, ?, ?, ?)")?;
+    unlisted.into_iter().try_for_each(|row| list.execute(row).map(drop))?;
+    set_writable(false).map(drop)
 }
 
 impl Deref for Scratch {

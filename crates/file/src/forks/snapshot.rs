@@ -18,7 +18,9 @@ use rusqlite::{Connection, OpenFlags};
 use crate::Result;
 use crate::durable::drain::{Drain, Lease, ReadKind};
 use crate::file::vfs;
+use crate::integrity::seal;
 
+const FILE_HEADER: usize = 100;
 const LOG_HEADER: u64 = 32;
 const FRAME_HEADER: u64 = 24;
 /// The index comes in blocks: a page number for each frame, and then a hash table of them.
@@ -83,10 +85,17 @@ impl Snapshot {
             let whole = before[..COMMIT_WORDS] == before[COMMIT_WORDS..];
             if whole && self.commit_words()? == before {
                 (self.first_frame, self.last_frame) = (checkpointed + 1, before[LAST_FRAME_WORD]);
-                self.pages = number(&self.conn, "PRAGMA page_count")?;
+                self.pages = self.count_pages()?;
                 return Ok(schema);
             }
         }
+    }
+
+    /// To ask SQLite would have it parse the whole schema, which this connection has no other use for.
+    fn count_pages(&self) -> Result<u32> {
+        let mut header = [0; FILE_HEADER];
+        let stated = self.read(1, 0, &mut header).ok().and_then(|()| seal::believed_pages(&header));
+        stated.map_or_else(|| number(&self.conn, "PRAGMA page_count"), Ok)
     }
 
     /// Ends the read, and waits until the next may begin.

@@ -81,6 +81,12 @@ pub fn pages(first: &[u8]) -> u32 {
     number(first, PAGE_COUNT) as u32
 }
 
+/// The same, unless SQLite would go by the length of the file.
+pub(crate) fn believed_pages(first: &[u8]) -> Option<u32> {
+    let is_current = first[CHANGES..CHANGES + 4] == first[CHANGES_COPY..CHANGES_COPY + 4];
+    Some(pages(first)).filter(|pages| is_current && *pages > 0)
+}
+
 /// SQLite's own count of changes.
 pub(crate) fn changes(first: &[u8]) -> u32 {
     number(first, CHANGES..CHANGES + 4) as u32

@@ -29,6 +29,9 @@ impl From<&str> for Unsupported {
 
 type Result<T> = std::result::Result<T, Unsupported>;
 
+/// The type, name, root page and statement of a table, or of one of its indexes or triggers.
+type Object = (String, String, u32, Option<String>);
+
 impl Table {
     /// The plan of a table in the main database, whose pages must have no reserved bytes.
     pub fn load(conn: &Connection, name: &str) -> Result<Self> {
@@ -42,17 +45,22 @@ impl Table {
     }
 
     fn load_as(conn: &Connection, name: &str, is_queue: bool) -> Result<Self> {
-        let select = "SELECT rootpage, sql FROM main.sqlite_schema
-                      WHERE type = 'table' AND name = ? COLLATE NOCASE AND rootpage > 1";
-        let (root, sql): (u32, String) = all(conn, select, name)?.pop().ok_or("no such table")?;
+        // No index leads to these, so they are read in one scan.
+        let select = "SELECT type, name, ifnull(rootpage, 0), sql FROM main.sqlite_schema
+                      WHERE tbl_name = ? COLLATE NOCASE";
+        let objects: Vec<Object> = all(conn, select, name)?;
+        let table = objects.iter().find(|it| it.0 == "table" && it.2 > 1);
+        let Some((_, _, root, Some(sql))) = table.cloned() else {
+            return Err("no such table".into());
+        };
         let text = TableText::of(&sql).ok_or("it has no column list")?;
-        refuse_hidden_work(conn, name, &sql)?;
+        refuse_hidden_work(conn, &objects, &sql)?;
         let mut loader = Loader::new(conn, root)?;
         loader.add_columns(name, &text)?;
         if is_queue {
             loader.table.key.clear();
         }
-        loader.add_indexes(name, text.has_rowid)?;
+        loader.add_indexes(name, &objects, text.has_rowid)?;
 
         let Loader { mut table, declared, expressions, .. } = loader;
         if !expressions.is_empty() {
@@ -78,15 +86,18 @@ where
 }
 
 /// Fails if SQLite does more for a write than change the table and its indexes.
-fn refuse_hidden_work(conn: &Connection, name: &str, sql: &str) -> Result<()> {
-    let select = "SELECT 'it has a trigger' FROM main.sqlite_schema
-                  WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE
-        UNION ALL SELECT 'its file has pointer maps' FROM pragma_auto_vacuum WHERE auto_vacuum
-        UNION ALL SELECT 'its file is in UTF-16' FROM pragma_encoding WHERE encoding != 'UTF-8'";
-    if lexer::tokens(sql).any(|token| token.is("AUTOINCREMENT")) {
-        return Err("it has AUTOINCREMENT".into());
-    }
-    all(conn, select, name)?.pop().map_or(Ok(()), |(why,)| Err(Unsupported(why)))
+fn refuse_hidden_work(conn: &Connection, objects: &[Object], sql: &str) -> Result<()> {
+    let (auto_vacuum, encoding): (u8, String) = (
+        conn.pragma_query_value(None, "auto_vacuum", |row| row.get(0))?,
+        conn.pragma_query_value(None, "encoding", |row| row.get(0))?,
+    );
+    let reasons = [
+        (lexer::tokens(sql).any(|token| token.is("AUTOINCREMENT")), "it has AUTOINCREMENT"),
+        (objects.iter().any(|it| it.0 == "trigger"), "it has a trigger"),
+        (auto_vacuum != 0, "its file has pointer maps"),
+        (encoding != "UTF-8", "its file is in UTF-16"),
+    ];
+    reasons.into_iter().find(|it| it.0).map_or(Ok(()), |it| Err(it.1.into()))
 }
 
 struct Loader<'a> {
@@ -170,13 +181,14 @@ impl<'a> Loader<'a> {
         Ok(())
     }
 
-    fn add_indexes(&mut self, table: &str, has_rowid: bool) -> Result<()> {
-        let select = "SELECT list.name, \"unique\", origin, ifnull(rootpage, 0), sql
-                      FROM pragma_index_list(?, 'main') AS list
-                      LEFT JOIN main.sqlite_schema AS it ON it.name = list.name AND type = 'index'";
-        let list: Vec<(String, bool, String, u32, Option<String>)> = all(self.conn, select, table)?;
-        for (name, is_unique, origin, root, sql) in list {
-            let (index, keys) = self.index(name, root, sql.as_deref())?;
+    fn add_indexes(&mut self, table: &str, objects: &[Object], has_rowid: bool) -> Result<()> {
+        let select = "SELECT name, \"unique\", origin FROM pragma_index_list(?, 'main')";
+        let list: Vec<(String, bool, String)> = all(self.conn, select, table)?;
+        for (name, is_unique, origin) in list {
+            // A table without a rowid is the index of its own key.
+            let object = objects.iter().find(|it| it.0 == "index" && it.1 == name);
+            let (root, sql) = object.map_or((0, None), |it| (it.2, it.3.as_deref()));
+            let (index, keys) = self.index(name, root, sql)?;
             let table = &mut self.table;
             if is_unique {
                 // A table with no primary key is keyed by its one UNIQUE constraint.

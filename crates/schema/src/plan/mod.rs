@@ -240,7 +240,9 @@ impl Draft {
             return Err(Error::TooLarge(format!("a schema is limited to {MAX_TABLES} tables")));
         }
         let suffix = without_rowid(&syntax);
-        let rewrites = self.trial(&(render(tokens) + suffix), &name, true, |judge| {
+        // A rollback has SQLite read its whole schema again, and a new table needs no other.
+        let alone = Scratch::new(&Catalog::default())?;
+        let rewrites = Self::trial(&alone, &(render(tokens) + suffix), &name, true, |judge| {
             judge.keys()?;
             syntax.definitions().try_for_each(|definition| judge.checks(definition))?;
             let mut rewrites = Rewrites::new();
@@ -374,7 +376,7 @@ impl Draft {
         let tokens = &tokenize(&sql);
         let column = &tokens[start..];
         let fresh = self.table(&name)?.id > self.old.last_table_id;
-        let rewrites = self.trial(&render(tokens), &name, fresh, |judge| {
+        let rewrites = Self::trial(&self.conn, &render(tokens), &name, fresh, |judge| {
             judge.checks(column)?;
             let rewrites = judge.column(column)?;
             match judge.table.columns.last().and_then(|added| added.generated) {
@@ -403,20 +405,20 @@ impl Draft {
 
     /// Runs `sql` as the user wrote it, judges the table that results, and takes it back.
     fn trial(
-        &self,
+        conn: &Scratch,
         sql: &str,
         table: &str,
         fresh: bool,
         judge: impl FnOnce(&Judge) -> Result<Rewrites, Error>,
     ) -> Result<Rewrites, Error> {
-        let undone_on_drop = self.conn.unchecked_transaction()?;
+        let undone_on_drop = conn.unchecked_transaction()?;
         undone_on_drop.execute(sql, [])?;
-        let table = inspect::read_table(&self.conn, table, 0, None)?;
+        let table = inspect::read_table(conn, table, 0, None)?;
         // SQLite finds a loop among generated columns only when it compiles a write.
         let column = table.key_columns().next().map_or("", |column| &column.name);
         let insert = format!("INSERT INTO {} ({}) VALUES (0)", quote(&table.name), quote(column));
-        self.conn.prepare(&insert)?;
-        judge(&Judge::new(&self.conn, &table, fresh))
+        conn.prepare(&insert)?;
+        judge(&Judge::new(conn, &table, fresh))
     }
 
     fn rewritten(&mut self, tokens: Tokens, table: &str, rewrites: &Rewrites) -> String {

@@ -2,10 +2,12 @@
 //! gets an error.
 
 use super::Draft;
+use crate::Catalog;
 use crate::error::refuse;
 use crate::lexer::{render_with, tokenize};
 use crate::normalise::portable::{doubt_in, doubt_in_view};
 use crate::rules::Rewrites;
+use crate::scratch::Scratch;
 use crate::syntax::{IndexSyntax, TableSyntax, clauses, has_words};
 use crate::{Affinity, Column, Error, Generated, Table, guards};
 
@@ -39,7 +41,7 @@ impl Draft {
         if open.is_empty() {
             return Ok(sql);
         }
-        let stored = self.trial(&sql, name, true, |judge| {
+        let stored = Self::trial(&Scratch::new(&Catalog::default())?, &sql, name, true, |judge| {
             open.retain(|(at, _)| {
                 doubt_in_column(judge.table, &judge.table.columns[*at]).is_some()
             });

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::rows::ValueRef;
 use meshrow_model::{ApiError, Code, Digest, Statement};
-use meshrow_schema::Catalog;
 use parking_lot::Mutex;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::{Connection, OpenFlags};
@@ -67,7 +66,7 @@ impl Reader {
             self.conn.execute_batch("SELECT 1 FROM sqlite_schema LIMIT 0")?;
             let latest = pool.schema.lock().clone().filter(|(loaded, _)| *loaded == number);
             loaded = match latest {
-                None => Some((number, Schema::new(Catalog::load(&self.conn)?))),
+                None => Some((number, Schema::load(&self.conn)?)),
                 latest => latest,
             };
         }

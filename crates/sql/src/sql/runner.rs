@@ -11,7 +11,6 @@ use rusqlite::Connection;
 
 use crate::error::conflict;
 use crate::sql::capture::Capture;
-use crate::sql::pitfalls;
 use crate::sql::sandbox::{Interrupt, Sandbox, Visit};
 use crate::sql::script::{Touched, Witness};
 use crate::sql::turn::{Rivals, Turn};
@@ -395,12 +394,9 @@ impl<'a> Runner<'a> {
 
     fn run(&mut self, statement: &Statement, sink: &mut dyn RowSink) -> Result<u64> {
         let capture = self.capture;
-        let ignoring = pitfalls::ignoring_insert(&statement.sql);
-        if let Some(guard) = ignoring.and_then(|table| capture.guard(&table)) {
-            self.visit.step_out(&guard)?;
-        }
+        self.visit.guard(&statement.sql)?;
         let outcome = self.visit.run(statement, |facts| capture.start_statement(facts), sink);
-        outcome.map_err(|error| capture.failure().unwrap_or(error))
+        capture.end_statement(outcome.map_err(|error| capture.failure().unwrap_or(error))?)
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use meshrow_core::rows::ValueRef;
 use meshrow_model::{self as model, ApiError, Code, Params, Statement};
-use meshrow_schema::{Catalog, RESERVED_PREFIX, lexer};
+use meshrow_schema::{Catalog, lexer};
 use meshrow_values::clock;
 use parking_lot::Mutex;
 use rusqlite::Connection;
@@ -19,7 +19,9 @@ use rusqlite::limits::Limit;
 use smallvec::SmallVec;
 
 use crate::budget::{self, Quota};
+use crate::rows::layout::Layout;
 use crate::rows::prepared::{Prepared, Run};
+use crate::sql::capture::Triggers;
 use crate::sql::turn::{self, Turn};
 use crate::sql::{pitfalls, policy};
 use crate::workspace::passing::Access;
@@ -62,6 +64,8 @@ pub struct Facts {
     /// where only rows are counted.
     pub reads: BTreeSet<(String, String)>,
     notes_reads: bool,
+    /// It was compiled with capture's triggers.
+    has_triggers: bool,
     access: OnceLock<Arc<Access>>,
     /// It may count a whole table in one instruction, which no deadline can cut short.
     counts_a_table: bool,
@@ -108,6 +112,8 @@ struct Watch {
 struct Compiled {
     prepared: Prepared,
     facts: Facts,
+    /// The table that it changes.
+    table: Option<Arc<Layout>>,
 }
 
 pub struct Sandbox {
@@ -118,9 +124,7 @@ pub struct Sandbox {
     recent: HashMap<String, Compiled>,
     recent_bytes: usize,
     older: HashMap<String, Compiled>,
-    /// Starts the names of the capture triggers. Random, because SQLite reports a client's common
-    /// table expression just as it reports a trigger of that name.
-    pub trigger_prefix: String,
+    pub triggers: Triggers,
 }
 
 /// One request's turn in the sandbox.
@@ -134,7 +138,7 @@ pub struct Visit<'a> {
 impl Sandbox {
     pub fn install(conn: &mut Connection, writing: bool) -> Result<Self> {
         let watch = Arc::new(Mutex::new(Watch::default()));
-        let trigger_prefix = format!("{RESERVED_PREFIX}{:016x}", fastrand::u64(..));
+        let triggers = Triggers::new();
         conn.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
         crate::sql::pin::install_random(conn)?;
         policy::require_known_names(conn)?;
@@ -142,7 +146,7 @@ impl Sandbox {
         budget::bound_functions(conn)?;
         crate::sql::members::install(conn)?;
         replace_own_functions(conn, &watch)?;
-        let (shared, prefix) = (watch.clone(), trigger_prefix.clone());
+        let (shared, prefix) = (watch.clone(), triggers.prefix.clone());
         conn.authorizer(Some(move |context: AuthContext<'_>| {
             shared.lock().authorize(&context, &prefix)
         }))?;
@@ -154,13 +158,19 @@ impl Sandbox {
         };
         conn.progress_handler(TICK_STEPS, Some(tick))?;
         let (recent, recent_bytes, older) = Default::default();
-        Ok(Self { watch, careful, writing, recent, recent_bytes, older, trigger_prefix })
+        Ok(Self { watch, careful, writing, recent, recent_bytes, older, triggers })
     }
 
     /// Drops compiled statements, whose facts a schema change may outdate.
     pub fn forget(&mut self) {
         self.recent.clear();
         self.older.clear();
+    }
+
+    /// Takes the tables of a new schema, to which clients may write.
+    pub fn adopt(&mut self, layouts: &[Arc<Layout>]) {
+        self.triggers.adopt(layouts);
+        self.forget();
     }
 
     /// Treats all SQL on `conn` as a client's until the visit is dropped.
@@ -245,6 +255,18 @@ impl Visit<'_> {
         Ok(outcome?)
     }
 
+    /// Gives the table of an `INSERT OR IGNORE` its [guard](Triggers::guard).
+    pub fn guard(&mut self, sql: &str) -> Result<()> {
+        let guard = pitfalls::ignoring_insert(sql).and_then(|it| self.sandbox.triggers.guard(&it));
+        guard.map_or(Ok(()), |guard| self.step_out(&guard))
+    }
+
+    /// Makes sure that the table has its triggers. A rollback may have removed them.
+    fn attach(&mut self, table: &Layout) -> Result<()> {
+        let Some(ddl) = self.sandbox.triggers.needed_by(table) else { return Ok(()) };
+        budget::unconfined(|| ddl.iter().try_for_each(|sql| self.step_out(sql)))
+    }
+
     /// Runs one statement to its end, and gives the number of rows that it changed. `starting` is
     /// called once it has compiled.
     pub fn run(
@@ -313,12 +335,13 @@ impl Visit<'_> {
     ) -> Result<u64> {
         let size = self.sandbox.watch.lock().admit(statement);
         let mut fresh = None;
-        if !self.sandbox.recent.contains_key(&statement.sql) {
-            fresh = Some(self.compile(&statement.sql)?);
+        match self.sandbox.recent.get(&statement.sql).map(|it| it.table.clone()) {
+            Some(table) => table.map_or(Ok(()), |table| self.attach(&table))?,
+            None => fresh = Some(self.compile_to_run(&statement.sql)?),
         }
         let Sandbox { watch, careful, writing, recent, .. } = &mut *self.sandbox;
         let compiled = fresh.as_mut().or_else(|| recent.get_mut(&statement.sql));
-        let Compiled { prepared, facts } = compiled.expect("it is one or the other");
+        let Compiled { prepared, facts, .. } = compiled.expect("it is one or the other");
         let usual = if *writing { MAX_ROW_BYTES } else { MERGED_ROW_BYTES as usize };
         // A write's translation calls functions for most of its values, once for each.
         let repeats = if *writing { facts.takes_paths } else { facts.calls };
@@ -388,7 +411,7 @@ impl Visit<'_> {
         if let Some(compiled) = self.sandbox.recent.get(sql) {
             return Ok(compiled.facts.access(catalog, sql));
         }
-        let compiled = budget::confine(|| self.compile(sql)).map_err(Error::Client)?;
+        let compiled = budget::confine(|| self.compile_to_run(sql)).map_err(Error::Client)?;
         let compiled = compiled.map_err(|error| self.explain(error))?;
         let access = compiled.facts.access(catalog, sql);
         self.sandbox.remember(sql, compiled);
@@ -400,6 +423,18 @@ impl Visit<'_> {
             (Error::Client(_), Some(failure)) => failure,
             (error, _) => error,
         }
+    }
+
+    /// Without triggers SQLite takes shortcuts that would leave reads out of the facts.
+    fn compile_to_run(&mut self, sql: &str) -> Result<Compiled> {
+        let compiled = self.compile(sql)?;
+        let Some(table) = &compiled.table else { return Ok(compiled) };
+        self.attach(table)?;
+        if compiled.facts.has_triggers {
+            return Ok(compiled);
+        }
+        drop(compiled);
+        self.compile(sql)
     }
 
     fn compile(&mut self, sql: &str) -> Result<Compiled> {
@@ -445,7 +480,8 @@ impl Visit<'_> {
         if prepared.parameter_count() > 0 {
             facts.json_parameters = pitfalls::json_parameters(sql);
         }
-        Ok(Compiled { prepared, facts })
+        let table = facts.written.as_ref().and_then(|it| self.sandbox.triggers.table(it)).cloned();
+        Ok(Compiled { prepared, facts, table })
     }
 }
 
@@ -470,6 +506,7 @@ impl Watch {
             let skip = in_trigger && context.action == AuthAction::Select;
             return if skip { Authorization::Ignore } else { Authorization::Allow };
         }
+        self.facts.has_triggers |= in_trigger;
         if in_trigger || crate::file::cache::is_widening(context.action) {
             return Authorization::Allow;
         }

@@ -8,13 +8,16 @@
 use std::borrow::Cow;
 use std::collections::HashSet;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use meshrow_model::{ApiError, Code, Statement};
 use meshrow_schema::lexer::{self, Kind, Token};
 use meshrow_schema::{Catalog, Column, Normaliser, ReleasedSpelling, Table, View};
+use parking_lot::Mutex;
+use rusqlite::Connection;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::rows::layout::Layout;
 use crate::sql::numbering;
 use crate::{Caller, Routing, budget};
 
@@ -37,6 +40,7 @@ pub struct Schema {
     hash: OnceLock<u128>,
     normaliser: OnceLock<Normaliser>,
     routing: OnceLock<Routing>,
+    layouts: OnceLock<Vec<Arc<Layout>>>,
 }
 
 impl std::fmt::Debug for Schema {
@@ -55,6 +59,23 @@ impl PartialEq for Schema {
 impl Schema {
     pub fn new(catalog: Catalog) -> Arc<Self> {
         Arc::new(Self { catalog: Arc::new(catalog), ..Self::default() })
+    }
+
+    /// The one that a connection sees. Connections share it, since a large one takes megabytes.
+    pub(crate) fn load(conn: &Connection) -> crate::Result<Arc<Self>> {
+        /// With the hash of its catalog's text.
+        static LAST: Mutex<(u128, Weak<Schema>)> = Mutex::new((0, Weak::new()));
+        let text = Catalog::load_text(conn)?;
+        let hash = xxh3_128(text.as_bytes());
+        let known = |last: &(u128, Weak<Self>)| last.1.upgrade().filter(|_| last.0 == hash);
+        if let Some(schema) = known(&LAST.lock()) {
+            return Ok(schema);
+        }
+        let (schema, mut last) = (Self::new(Catalog::from_text(&text)?), LAST.lock());
+        Ok(known(&last).unwrap_or_else(|| {
+            *last = (hash, Arc::downgrade(&schema));
+            schema
+        }))
     }
 
     /// The schema as a transaction's uncommitted DDL leaves this one.
@@ -81,6 +102,13 @@ impl Schema {
 
     pub fn normaliser(&self) -> &Normaliser {
         self.normaliser.get_or_init(|| Normaliser::new(&self.catalog))
+    }
+
+    pub(crate) fn layouts(&self) -> crate::Result<&[Arc<Layout>]> {
+        match self.layouts.get() {
+            Some(layouts) => Ok(layouts),
+            None => Layout::all(&self.catalog).map(|all| &**self.layouts.get_or_init(|| all)),
+        }
     }
 
     pub fn routing(&self) -> &Routing {
@@ -333,8 +361,6 @@ impl Statements {
 
 #[cfg(test)]
 mod tests {
-    use rusqlite::Connection;
-
     use super::*;
 
     const DDL: &str = "CREATE TABLE t (k INT PRIMARY KEY, a, b); CREATE TABLE u (k INT PRIMARY KEY, c); \

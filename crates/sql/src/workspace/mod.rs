@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::rows::TableId;
 use meshrow_model::StatementResult;
-use meshrow_schema::{Catalog, Change};
+use meshrow_schema::Change;
 use rusqlite::Connection;
 
 pub use self::memo::Memo;
@@ -66,7 +66,7 @@ impl Workspace {
         let schema = Some(overlay.lock().renew()?);
         conn.execute_batch("PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF")?;
         let (sandbox, capture) = (Sandbox::install(&mut conn, true)?, Capture::install(&mut conn)?);
-        let catalog = Catalog::load(&conn)?;
+        let loaded = Schema::load(&conn)?;
         let (tables, layouts) = Default::default();
         let mut workspace = Self {
             sandbox,
@@ -80,7 +80,7 @@ impl Workspace {
             seen: None,
             progress: None,
         };
-        workspace.adopt(catalog).map(|()| workspace)
+        workspace.adopt(loaded).map(|()| workspace)
     }
 
     /// Lets go of its commit, and waits until [`Database::show`](crate::Database::show) can give
@@ -192,7 +192,7 @@ impl Workspace {
         cancel: &Arc<AtomicBool>,
         run: impl FnOnce(&mut Runner) -> Result<Vec<StatementResult>>,
     ) -> Result<Local> {
-        self.own("BEGIN")?;
+        self.begin_for_clients()?;
         self.capture.start(*limits, self.dir.clone(), None);
         let runner = Runner::new(
             &mut self.sandbox,
@@ -214,6 +214,11 @@ impl Workspace {
         Ok(Local { results: results?, ..captured? })
     }
 
+    fn begin_for_clients(&mut self) -> Result<()> {
+        self.sandbox.triggers.settle(&self.conn)?;
+        self.own("BEGIN")
+    }
+
     /// Starts again from the latest commit. Says `false` if the schema is no longer the same.
     fn renew(&mut self) -> Result<bool> {
         Ok(Some(self.overlay.lock().renew()?) == self.schema)
@@ -222,21 +227,22 @@ impl Workspace {
     /// If it is told all that `follows`, it builds no large index that is of no use to that.
     fn change_schema(&mut self, change: &Change, follows: Option<&Request>) -> Result<()> {
         self.schema = None;
-        self.capture.detach_from(&self.conn, change.altered_tables())?;
+        self.sandbox.triggers.detach_from(&self.conn, change.altered_tables())?;
         self.own("BEGIN")?;
         let catalog = match follows {
             Some(request) => unbuilt::apply_for(&self.conn, change, request.sql())?,
             None => meshrow_schema::apply(&self.conn, change)?,
         };
         self.own("COMMIT")?;
-        self.adopt(catalog)
+        self.adopt(Schema::new(catalog))
     }
 
-    fn adopt(&mut self, catalog: Catalog) -> Result<()> {
-        self.layouts = Layout::all(&catalog)?;
-        self.sandbox.forget();
-        self.tables = Schema::new(catalog);
-        self.capture.attach(&self.conn, &self.layouts, &self.sandbox.trigger_prefix)
+    fn adopt(&mut self, schema: Arc<Schema>) -> Result<()> {
+        self.layouts = schema.layouts()?.to_vec();
+        self.sandbox.adopt(&self.layouts);
+        self.capture.adopt(&self.layouts);
+        self.tables = schema;
+        Ok(())
     }
 
     fn own(&self, sql: &str) -> Result<(), Error> {

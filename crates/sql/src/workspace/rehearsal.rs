@@ -333,7 +333,7 @@ impl Copier {
 /// Keys that SQLite finds equal get the same hash.
 fn key_hash(workspace: &Workspace, set: &HashSet<u64>, effect: &Effect, key: &mut Vec<u8>) -> u64 {
     key.clear();
-    if let Some(layout) = workspace.layouts.iter().find(|layout| layout.id == effect.table) {
+    if let Some(layout) = workspace.layout(effect.table) {
         layout.encode_key(&effect.key, key);
     }
     set.hasher().hash_one(key)

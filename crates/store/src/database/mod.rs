@@ -276,16 +276,16 @@ impl Database {
 
     fn reload_schema(&mut self) -> Result<()> {
         let catalog = structure::load_catalog(&self.conn)?;
-        self.capture.detach(&self.conn)?;
+        self.sandbox.triggers.detach(&self.conn)?;
         self.adopt(catalog)
     }
 
     fn adopt(&mut self, catalog: Catalog) -> Result<()> {
         structure::check_catalog(&self.conn, &catalog)?;
         let layouts = Layout::all(&catalog)?;
-        self.capture.attach(&self.conn, &layouts, &self.sandbox.trigger_prefix)?;
+        self.capture.adopt(&layouts);
         self.replica.set_layouts(&layouts, catalog.last_table_id);
-        self.sandbox.forget();
+        self.sandbox.adopt(&layouts);
         self.keyed = Keyed::default();
         self.tidied = None;
         self.unbuilt = unbuilt::names(&self.conn)?;
@@ -458,6 +458,7 @@ impl Database {
         run: impl FnOnce(&mut Runner) -> Result<Vec<StatementResult>>,
     ) -> Result<Local> {
         self.enter_batch()?;
+        self.sandbox.triggers.settle(&self.conn)?;
         self.direct.begin_sql_step()?;
         self.own("SAVEPOINT client", &[])?;
         self.capture.start(*limits, self.dir.clone(), self.rows_to_widen());
@@ -520,7 +521,7 @@ impl Database {
 
     fn change_schema(&mut self, change: &Change) -> Result<()> {
         self.direct.begin_sql()?;
-        self.capture.detach_from(&self.conn, change.altered_tables())?;
+        self.sandbox.triggers.detach_from(&self.conn, change.altered_tables())?;
         let catalog = unbuilt::apply(&self.conn, change)?;
         schema_history::note(&self.conn, change)?;
         self.adopt(catalog)

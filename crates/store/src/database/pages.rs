@@ -58,7 +58,7 @@ impl Database {
     /// hidden file may have gone back, and counted up to the same cookie with other pages. Nothing says
     /// which cookies were shown before that, so the next is random.
     fn renew_schema_cookie(&mut self) -> Result<()> {
-        self.capture.detach(&self.conn)?;
+        self.sandbox.triggers.detach(&self.conn)?;
         self.conn.set_db_config(SQLITE_DBCONFIG_DEFENSIVE, false)?;
         let set = self.conn.pragma_update(None, "schema_version", fastrand::i32(1 << 20..15 << 27));
         self.conn.set_db_config(SQLITE_DBCONFIG_DEFENSIVE, true)?;
@@ -209,7 +209,7 @@ impl Database {
         commit: impl FnOnce(&Self) -> Result<u32>,
     ) -> Result<()> {
         if !keeps_schema {
-            self.capture.detach(&self.conn)?;
+            self.sandbox.triggers.detach(&self.conn)?;
         }
         let frames = self.feed.around(|| commit(self), || news)?;
         self.checkpointer.iter_mut().for_each(|it| it.on_raw_commit(frames));

@@ -39,7 +39,7 @@ impl Database {
         self.begin()?;
         self.batch.push(Step::Unrepeatable);
         self.direct.begin_sql()?;
-        self.capture.detach(&self.conn)?;
+        self.sandbox.triggers.detach(&self.conn)?;
         file::with_room_to_sort(&self.conn, || meshrow_schema::conform(&self.conn, catalog))??;
         self.adopt(catalog.clone())?;
         self.commit()

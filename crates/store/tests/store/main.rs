@@ -8,6 +8,7 @@ mod damage;
 mod direct;
 mod evaluated;
 mod keyed;
+mod many_tables;
 mod memos;
 mod merge;
 mod misfits;

@@ -4,14 +4,14 @@
 //! update assigned, so that comes from the statement's [`Facts`].
 
 mod recorder;
+mod triggers;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use meshrow_core::rows::{Op, TableId, Value};
 use meshrow_model::Code;
-use meshrow_schema::quote;
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::functions::{Context, FunctionFlags};
@@ -19,6 +19,7 @@ use rusqlite::types::{Null, ValueRef};
 use smallvec::SmallVec;
 
 pub(crate) use self::recorder::{Change, Recorder, Spare};
+pub use self::triggers::Triggers;
 use crate::file::cache::{Cache, IS_WIDE};
 use crate::rows::layout::Layout;
 use crate::sql::sandbox::Facts;
@@ -26,15 +27,12 @@ use crate::sql::script::Touched;
 use crate::{Caller, Error, Limits, Line, Local, Result, bound, owned};
 
 const FUNCTION: &str = "_meshrow_capture";
-/// A function takes fewer arguments than a table has columns, so a wide row takes several calls.
-const VALUES_PER_CALL: usize = 120;
 const EVENTS: [(Op, &str); 3] =
     [(Op::Insert, "INSERT"), (Op::Update, "UPDATE"), (Op::Delete, "DELETE")];
 
 #[derive(Default)]
 struct State {
     layouts: HashMap<TableId, Arc<Layout>>,
-    trigger_prefix: String,
     running: Option<Running>,
     spare: Spare,
 }
@@ -54,6 +52,8 @@ struct Running {
     /// The row that `REPLACE` has just removed to make room. It has only its key's values.
     replaced: Option<Vec<Value>>,
     failure: Option<Error>,
+    /// A trigger has passed a row of the running statement.
+    has_taken: bool,
 }
 
 impl Capture {
@@ -82,55 +82,14 @@ impl Capture {
         Ok(Self(state))
     }
 
-    /// Removes all triggers.
-    pub fn detach(&self, conn: &Connection) -> Result<()> {
-        drop_triggers(conn, |_| true)
+    /// Takes the tables of a new schema.
+    pub fn adopt(&self, layouts: &[Arc<Layout>]) {
+        self.0.lock().layouts = layouts.iter().map(|layout| (layout.id, layout.clone())).collect();
     }
 
-    /// Removes these tables' triggers, which would stand in the way of a schema change.
-    pub fn detach_from<'a>(
-        &self,
-        conn: &Connection,
-        tables: impl Iterator<Item = &'a str>,
-    ) -> Result<()> {
-        let tables: HashSet<_> = tables.map(str::to_ascii_lowercase).collect();
-        drop_triggers(conn, |table| tables.contains(&table.to_ascii_lowercase()))
-    }
-
-    /// Gives triggers to the tables that have none.
-    pub fn attach(&self, conn: &Connection, layouts: &[Arc<Layout>], prefix: &str) -> Result<()> {
-        let attached: HashSet<_> = triggers(conn)?.into_iter().map(|(name, _)| name).collect();
-        let is_bare = |it: &&Arc<Layout>| !attached.contains(&format!("{prefix}_{}_INSERT", it.id));
-        for layout in layouts.iter().filter(is_bare) {
-            for event in 0..EVENTS.len() {
-                conn.execute_batch(&trigger(layout, event, prefix))?;
-            }
-        }
-        let mut state = self.0.lock();
-        state.layouts = layouts.iter().map(|layout| (layout.id, layout.clone())).collect();
-        state.trigger_prefix = prefix.to_owned();
-        Ok(())
-    }
-
-    /// The table must be attached.
+    /// The table must be in the schema.
     pub fn layout(&self, table: TableId) -> Arc<Layout> {
         self.0.lock().layouts[&table].clone()
-    }
-
-    /// The DDL of the trigger that runs a table's [guard](crate::sql::pitfalls::guard) before each
-    /// insert. A table gets it only once a client needs it, since it slows peers' inserts too.
-    ///
-    /// Updates must have no such trigger. For it, SQLite would compute generated columns with NULL
-    /// in place of the columns that it does not read, and that can make a peer's update fail.
-    pub fn guard(&self, table: &str) -> Option<String> {
-        let state = self.0.lock();
-        let layout = state.layouts.values().find(|it| it.name.eq_ignore_ascii_case(table))?;
-        let (prefix, id, table) = (&state.trigger_prefix, layout.id, quote(&layout.name));
-        Some(format!(
-            "CREATE TEMP TRIGGER IF NOT EXISTS {prefix}_{id}_GUARD BEFORE INSERT
-             ON main.{table} BEGIN {} END",
-            layout.guard
-        ))
     }
 
     /// The connection's cache is widened after `rows_to_widen` row changes.
@@ -144,6 +103,7 @@ impl Capture {
             values: Vec::new(),
             replaced: None,
             failure: None,
+            has_taken: false,
         });
     }
 
@@ -170,7 +130,18 @@ impl Capture {
             // The statement before may have failed in the middle of a row.
             running.values.clear();
             running.replaced = None;
+            running.has_taken = false;
         });
+    }
+
+    /// Fails if a statement has `changed` rows that no trigger passed, and so no peer would get.
+    pub fn end_statement(&self, changed: u64) -> Result<u64> {
+        match changed == 0 || self.with(|it| it.has_taken) == Some(true) {
+            true => Ok(changed),
+            false => {
+                Err(Error::client(Code::Internal, "the statement's changes were not captured"))
+            }
+        }
     }
 
     /// Leaves changes out of the effects, or takes them in again.
@@ -202,37 +173,6 @@ impl Capture {
     }
 }
 
-/// The name of each, and of its table.
-fn triggers(conn: &Connection) -> Result<Vec<(String, String)>> {
-    let mut list =
-        conn.prepare("SELECT name, tbl_name FROM temp.sqlite_schema WHERE type = 'trigger'")?;
-    Ok(list.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?)
-}
-
-fn drop_triggers(conn: &Connection, is_wanted: impl Fn(&str) -> bool) -> Result<()> {
-    for (name, _) in triggers(conn)?.into_iter().filter(|(_, table)| is_wanted(table)) {
-        conn.execute_batch(&format!("DROP TRIGGER IF EXISTS temp.{}", quote(&name)))?;
-    }
-    Ok(())
-}
-
-/// Passes the new row's columns, if there is one, and then the old row's, if there is one.
-fn trigger(layout: &Layout, event: usize, prefix: &str) -> String {
-    let ((op, verb), id) = (EVENTS[event], layout.id);
-    let new = layout.columns.iter().filter(|_| op != Op::Delete);
-    let old = layout.columns.iter().filter(|_| op != Op::Insert);
-    let values: Vec<_> = (new.map(|column| format!("NEW.{}", quote(&column.name))))
-        .chain(old.map(|column| format!("OLD.{}", quote(&column.name))))
-        .collect();
-    let call =
-        |values: &[String]| format!("SELECT {FUNCTION}({id}, {event}, {});", values.join(","));
-    let calls: String = values.chunks(VALUES_PER_CALL).map(call).collect();
-    let table = quote(&layout.name);
-    format!(
-        "CREATE TEMP TRIGGER {prefix}_{id}_{verb} AFTER {verb} ON main.{table} BEGIN {calls} END"
-    )
-}
-
 /// Fails the running statement. The client hears the recorder's `failure` instead.
 fn stop() -> rusqlite::Error {
     rusqlite::Error::UserFunctionError("the change was not captured".into())
@@ -253,6 +193,7 @@ impl State {
         let layout = self.layouts.get(&call.get(0)?).ok_or_else(stop)?;
         let (op, _) = *EVENTS.get(usize::from(call.get::<u8>(1)?)).ok_or_else(stop)?;
         let running = self.running.as_mut().ok_or_else(stop)?;
+        running.has_taken = true;
         let values = SmallVec::<[_; 32]>::from_iter((2..call.len()).map(|at| call.get_raw(at)));
         running.take(layout, op, &values).map_err(|error| {
             running.failure = Some(error);

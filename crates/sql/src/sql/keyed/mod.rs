@@ -39,9 +39,10 @@ use crate::{Line, Request, Schema, Seen, Step};
 const MAX_STATEMENTS: usize = 4096;
 pub const MAX_REQUEST_BYTES: usize = 2 << 20;
 const MAX_SQL_BYTES: usize = 64 << 10;
-/// Past this many bytes of SQL, or this many tables, all is forgotten.
-const MAX_KNOWN_BYTES: usize = 128 << 10;
-const MAX_TABLES: usize = 64;
+/// All is forgotten past this many bytes of SQL, and this many more for each of the schema's tables.
+const MAX_KNOWN_BYTES: (usize, usize) = (128 << 10, 512);
+/// Or once this many tables have a [copy](Rules::has_copy).
+const MAX_COPIES: usize = 64;
 /// The new texts that one request may bring.
 const MAX_LEARNT: usize = 8;
 
@@ -129,8 +130,10 @@ impl Keyed {
     /// SQLite has run the request that was last [planned](Plans::plan). Says whether that gave a new plan.
     pub fn learn(&mut self, schema: &Schema, calculator: &mut Calculator) -> bool {
         let mut has_learnt = false;
+        let room = MAX_KNOWN_BYTES.0 + MAX_KNOWN_BYTES.1 * schema.catalog().tables.len();
         for sql in std::mem::take(&mut self.unknown) {
-            if self.known_bytes > MAX_KNOWN_BYTES || self.bench.rules.len() > MAX_TABLES {
+            let copies = self.bench.rules.values().filter(|it| it.has_copy()).count();
+            if self.known_bytes > room || copies > MAX_COPIES {
                 *self = Self::default();
             }
             self.plans.0.entry(sql.into()).or_insert_with_key(|sql| {

@@ -119,10 +119,15 @@ impl Rules {
             not_null: positions(&|name| table.column(name).is_none_or(|it| it.not_null)),
             forms,
             judged: positions(&|name| table.strict || is_read(name)),
+            passed: vec![None; if copy.is_some() { REMEMBERED.0 } else { 0 }],
             copy: copy.transpose().ok()?,
-            passed: vec![None; REMEMBERED.0],
             layout,
         })
+    }
+
+    /// Whether it needs a database of its own, which takes far more memory than all the rest.
+    pub fn has_copy(&self) -> bool {
+        self.copy.is_some()
     }
 
     pub fn takes_null(&self, column: usize) -> bool {

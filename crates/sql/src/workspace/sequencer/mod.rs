@@ -173,7 +173,7 @@ impl Sequencer {
         let txn = TxnId { origin: stamp.origin, version: slot };
         let (began, mut bytes, mut decided) = (Instant::now(), 0, Vec::new());
         self.pending.push_back(Pending { slot, stamp, effects: Vec::new() });
-        self.workspace().own("BEGIN")?;
+        self.workspace.iter_mut().try_for_each(|it| it.begin_for_clients())?;
         for forwarded in forwarded {
             decided.push(forwarded.map(|it| self.decide(it, txn, &mut bytes)).transpose()?);
             if bytes >= BUNDLE_BYTES || began.elapsed() >= BUNDLE_TIME {

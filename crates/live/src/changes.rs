@@ -69,6 +69,18 @@ impl Changes {
         }
     }
 
+    /// Notes one of another round's keys, or only its table if that would take over `room` bytes.
+    pub fn add_spelt(&mut self, id: TableId, (spelling, key): (&[u8], &[Value]), room: usize) {
+        let listed = self.tables.entry(id).or_insert_with(|| Some(Keys::new()));
+        let Some(keys) = listed.as_mut().filter(|it| !it.contains_key(spelling)) else { return };
+        self.bytes += key_cost(spelling);
+        if self.bytes > room {
+            *listed = None;
+        } else {
+            keys.insert(spelling.to_vec(), key.to_vec());
+        }
+    }
+
     pub fn add_key(&mut self, catalog: &Catalog, id: TableId, key: &[Value]) {
         let has_room = self.bytes < KEYS_BYTES
             && (self.bytes < LEAST_KEYS_BYTES || budget::check_to_keep().is_ok());
@@ -76,11 +88,15 @@ impl Changes {
         match (listed.as_mut(), catalog.table_by_id(id)) {
             (Some(keys), Some(table)) if has_room => {
                 keys.entry(key_bytes(table, key)).or_insert_with_key(|spelling| {
-                    self.bytes += 2 * spelling.len() + KEY_OVERHEAD;
+                    self.bytes += key_cost(spelling);
                     key.to_vec()
                 });
             }
             _ => *listed = None,
         }
     }
+}
+
+fn key_cost(spelling: &[u8]) -> usize {
+    2 * spelling.len() + KEY_OVERHEAD
 }

@@ -1,10 +1,10 @@
 //! The threads that follow the database, and which subscription runs on which.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use meshrow_api::{ApiError, Code};
 use meshrow_store::{Follower, ReadKind, budget};
 use parking_lot::Mutex;
@@ -13,10 +13,12 @@ use crate::Shared;
 use crate::changes::Changes;
 use crate::error::{Result, Stop, internal, start_over};
 use crate::members::{self, MEMBERS};
+use crate::queue::Queue;
+use crate::stream::Bell;
 use crate::subscription::Subscription;
 use crate::unheard::Unheard;
 use crate::view::{View, cpu_time};
-use crate::watches::{Slot, Watches};
+use crate::watches::{Routed, Slot, Watches};
 
 /// A subscription that needs more CPU time than this in one round gets a lane of its own.
 const SHARED_BUDGET: Duration = Duration::from_millis(5);
@@ -31,6 +33,10 @@ const TICK: Duration = Duration::from_millis(250);
 const OWN_BUDGET: Duration = Duration::from_secs(60);
 /// How long a subscription whose values were too long for a shared lane stays on its own.
 const TIME_APART: Duration = Duration::from_secs(60);
+/// Each lane reads every changed row that its subscriptions may want. So another of a shared kind starts only
+/// once those have this many each, and there are no more than this, or than half the cores.
+const FULL_LANE: usize = 512;
+const MAX_LANES_OF_KIND: usize = 4;
 const MAX_OWN_LANES: usize = 256;
 /// A lane rests this many times as long as its full runs took, and so uses a third of a core at most.
 const REST: u32 = 2;
@@ -42,6 +48,9 @@ const LANE_BYTES: usize = 1 << 20;
 const BUDGET_FOR_LANE: usize = 8 << 20;
 /// Its two or three files take numbers that clients' sockets could have, so it needs this many of those.
 const SOCKETS_FOR_LANE: usize = 16;
+
+static CORES: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -55,11 +64,30 @@ pub enum Kind {
 
 #[derive(Default)]
 pub struct Lanes {
-    /// Subscriptions on their way to each shared lane. `None` while it has no thread.
-    arrivals: [Mutex<Option<Vec<Subscription>>>; 2],
+    /// For each shared kind.
+    doors: [[Door; MAX_LANES_OF_KIND]; 2],
     own: AtomicUsize,
     /// The memory of subscriptions that have no listener.
     unheard: Arc<AtomicUsize>,
+    pub full_runs: AtomicU64,
+}
+
+/// The way to one shared lane.
+#[derive(Default)]
+struct Door {
+    /// Subscriptions on their way. `None` while the lane has no thread.
+    arrivals: Mutex<Option<Vec<Subscription>>>,
+    /// About how many it has, with those.
+    load: AtomicUsize,
+}
+
+impl Lanes {
+    /// The first lane of this kind that has room, or else the one that has fewest.
+    fn choose(&self, kind: Kind) -> usize {
+        let doors = self.doors[kind as usize].iter().take((*CORES / 2).max(1));
+        let loads = doors.map(|door| door.load.load(Relaxed).max(FULL_LANE - 1));
+        loads.enumerate().min_by_key(|(_, load)| *load).map_or(0, |(door, _)| door)
+    }
 }
 
 /// Puts a subscription on a lane of this kind, or on its own if it cannot share one.
@@ -68,20 +96,23 @@ pub fn admit(shared: &Arc<Shared>, subscription: Subscription, kind: Kind) {
         return give_own_lane(shared, subscription);
     }
     subscription.stream.has_own_lane.store(false, Relaxed);
-    let mut arrivals = shared.lanes.arrivals[kind as usize].lock();
+    let door = shared.lanes.choose(kind);
+    let Door { arrivals, load } = &shared.lanes.doors[kind as usize][door];
+    let mut arrivals = arrivals.lock();
+    load.fetch_add(1, Relaxed);
     match &mut *arrivals {
         Some(waiting) => waiting.push(subscription),
         None => {
             *arrivals = Some(Vec::new());
             drop(arrivals);
-            Lane::new(shared, kind).spawn(subscription);
+            Lane::new(shared, kind, door).spawn(subscription);
         }
     }
     shared.feed.call();
 }
 
 fn give_own_lane(shared: &Arc<Shared>, subscription: Subscription) {
-    let lane = Lane::new(shared, Kind::Own);
+    let lane = Lane::new(shared, Kind::Own, 0);
     let most = MAX_OWN_LANES.min(budget::memory() / BUDGET_FOR_LANE);
     let most = most.min(budget::socket_ceiling() / SOCKETS_FOR_LANE);
     let make_room = || shared.streams.lock().make_room(|it| it.has_own_lane.load(Relaxed));
@@ -93,35 +124,57 @@ fn give_own_lane(shared: &Arc<Shared>, subscription: Subscription) {
     lane.end(&subscription, ApiError::new(Code::Overloaded, message));
 }
 
+/// Ends a subscription without a listener, if there is no more time or room for it.
+fn end_if_unheard(shared: &Shared, subscription: &mut Subscription, lane_bytes: usize) {
+    if subscription.stream.has_listeners() {
+        subscription.unheard = None;
+        return;
+    }
+    let (bytes, has_started) = (subscription.memory() + lane_bytes, subscription.started);
+    let unheard = subscription.unheard.get_or_insert_with(|| Unheard::new(&shared.lanes.unheard));
+    if !has_started || !unheard.may_stay(Instant::now(), bytes) {
+        // Listeners are made under this lock, so none can come between the look and the end.
+        let mut streams = shared.streams.lock();
+        if !subscription.stream.has_listeners() {
+            streams.end(&subscription.stream, start_over("nobody was listening"));
+        }
+    }
+}
+
 struct Lane {
     shared: Arc<Shared>,
     kind: Kind,
+    /// Which of its kind it is.
+    door: usize,
     /// It is a shared lane, and takes arrivals.
     open: bool,
     follower: Follower,
-    subscriptions: BTreeMap<Slot, Subscription>,
+    subscriptions: HashMap<Slot, Box<Subscription>>,
+    bell: Bell,
     last_slot: Slot,
     watches: Watches,
     /// `None` before the first round, and when the file may have been replaced.
     view: Option<View>,
-    /// Subscriptions that had work left when the last round ended.
-    waiting: BTreeSet<Slot>,
+    /// Subscriptions that have work to do.
+    waiting: Queue,
     next_tick: Instant,
     next_chores: Instant,
 }
 
 impl Lane {
-    fn new(shared: &Arc<Shared>, kind: Kind) -> Self {
+    fn new(shared: &Arc<Shared>, kind: Kind, door: usize) -> Self {
         Self {
             shared: shared.clone(),
             kind,
+            door,
             open: kind != Kind::Own,
             follower: shared.feed.follow(),
-            subscriptions: BTreeMap::new(),
+            subscriptions: HashMap::default(),
+            bell: Bell::default(),
             last_slot: 0,
             watches: Watches::default(),
             view: None,
-            waiting: BTreeSet::new(),
+            waiting: Queue::default(),
             next_tick: Instant::now() + TICK,
             next_chores: Instant::now() + CHORE_PERIOD,
         }
@@ -131,8 +184,8 @@ impl Lane {
         self.kind == Kind::Own
     }
 
-    fn arrivals(&self) -> &Mutex<Option<Vec<Subscription>>> {
-        &self.shared.lanes.arrivals[self.kind as usize]
+    fn door(&self) -> &Door {
+        &self.shared.lanes.doors[self.kind as usize][self.door]
     }
 
     fn spawn(mut self, first: Subscription) {
@@ -146,7 +199,9 @@ impl Lane {
     fn add(&mut self, mut subscription: Subscription) {
         subscription.missed = true;
         self.last_slot += 1;
-        self.subscriptions.insert(self.last_slot, subscription);
+        *subscription.stream.bell.lock() = Some((self.bell.clone(), self.last_slot));
+        subscription.stream.ring();
+        self.subscriptions.insert(self.last_slot, Box::new(subscription));
     }
 
     fn run(mut self) {
@@ -159,7 +214,9 @@ impl Lane {
 
     fn has_work(&mut self) -> bool {
         if self.open && self.subscriptions.is_empty() {
-            let closed = self.arrivals().lock().take_if(|waiting| waiting.is_empty());
+            let Door { arrivals, load } = self.door();
+            let closed = arrivals.lock().take_if(|waiting| waiting.is_empty());
+            closed.iter().for_each(|_| load.store(0, Relaxed));
             self.open = closed.is_none();
         }
         self.open || !self.subscriptions.is_empty()
@@ -192,7 +249,7 @@ impl Lane {
     /// Notes that the subscriptions with no work waiting hold all that was committed before `moment`.
     fn confirm(&mut self, moment: Instant) {
         self.next_tick = moment + TICK;
-        let idle = self.subscriptions.iter().filter(|(slot, _)| !self.waiting.contains(slot));
+        let idle = self.subscriptions.iter().filter(|(slot, _)| !self.waiting.contains(**slot));
         idle.for_each(|(_, subscription)| subscription.stream.set_current(moment));
     }
 
@@ -203,28 +260,35 @@ impl Lane {
             for (slot, subscription) in &mut self.subscriptions {
                 subscription.missed |= changes.anything;
                 subscription.notice_schema(&view);
-                self.waiting.extend(subscription.is_due().then_some(slot));
+                if subscription.is_due() {
+                    self.waiting.add(*slot, subscription.usage);
+                }
             }
         }
-        self.waiting.extend(self.watches.reached(&changes, &view)?);
+        let (changes, mut wide) = (Arc::new(changes), Vec::new());
+        self.watches.route(&changes, &view, |slot, routed| {
+            let subscription = self.subscriptions.get_mut(&slot).expect("only those are watched");
+            subscription.take(routed, &changes);
+            self.waiting.add(slot, subscription.usage);
+            wide.extend(matches!(routed, Routed::Wide).then_some(slot));
+        })?;
         if ticks {
             self.confirm(view.moment);
         }
-        let due = std::mem::take(&mut self.waiting).into_iter();
-        let mut due: Vec<_> =
-            due.filter_map(|slot| Some((self.subscriptions.get(&slot)?.usage, slot))).collect();
-        due.sort_unstable();
-        let (mut full_runs, began, changes) = (Duration::ZERO, Instant::now(), Arc::new(changes));
-        for (place, (_, slot)) in due.into_iter().enumerate() {
-            // SQLite gives up the snapshot when it denies a query memory or disk.
-            let may_go_on =
-                || view.must_stop(0).is_none() && (place == 0 || began.elapsed() < SLICE);
-            if !view.conn.is_autocommit() && (self.is_own() || may_go_on()) {
-                full_runs += self.advance(slot, &view, &changes);
-            } else if let Some(subscription) = self.subscriptions.get_mut(&slot) {
-                subscription.defer(&changes);
-                self.waiting.insert(slot);
-            }
+        let (mut full_runs, mut began, mut again) = (Duration::ZERO, None, Vec::new());
+        // SQLite gives up the snapshot when it denies a query memory or disk.
+        while !view.conn.is_autocommit()
+            && (self.is_own()
+                || view.must_stop(0).is_none()
+                    && began.is_none_or(|it| Instant::now() < it + SLICE))
+            && let Some(slot) = self.waiting.pop()
+        {
+            began.get_or_insert_with(Instant::now);
+            full_runs += self.advance(slot, &view, &changes, &mut again);
+        }
+        again.into_iter().for_each(|(slot, usage)| self.waiting.add(slot, usage));
+        for slot in wide.into_iter().filter(|slot| self.waiting.contains(*slot)) {
+            self.subscriptions.get_mut(&slot).into_iter().for_each(|it| it.defer());
         }
         view.release()?;
         self.view = Some(view);
@@ -237,52 +301,41 @@ impl Lane {
     /// Takes in arrivals and new listeners, drops what has ended, and notes what has work to do.
     fn look_around(&mut self, chores: bool) {
         if self.open {
-            let arrivals = self.arrivals().lock().replace(Vec::new());
+            let arrivals = self.door().arrivals.lock().replace(Vec::new());
             arrivals.into_iter().flatten().for_each(|subscription| self.add(subscription));
+            self.door().load.store(self.subscriptions.len(), Relaxed);
         }
+        let mut slots = std::mem::take(&mut *self.bell.lock());
         if chores {
             self.do_chores();
+            slots = self.subscriptions.keys().copied().collect();
         }
-        self.end_unheard();
-        for (slot, _) in self.subscriptions.extract_if(.., |_, it| it.stream.has_ended()) {
-            self.watches.set(slot, None);
+        slots.into_iter().for_each(|slot| self.look_at(slot));
+    }
+
+    fn look_at(&mut self, slot: Slot) {
+        let lane_bytes = if self.is_own() { LANE_BYTES } else { 0 };
+        let Some(subscription) = self.subscriptions.get_mut(&slot) else { return };
+        end_if_unheard(&self.shared, subscription, lane_bytes);
+        if subscription.stream.has_ended() {
+            self.subscriptions.remove(&slot);
+            return self.watches.set(slot, None);
         }
-        for (slot, subscription) in &mut self.subscriptions {
-            subscription.joiners.extend(subscription.stream.take_joiners());
-            self.waiting.extend(subscription.is_due().then_some(slot));
+        subscription.joiners.extend(subscription.stream.take_joiners());
+        if subscription.is_due() {
+            self.waiting.add(slot, subscription.usage);
         }
     }
 
     fn do_chores(&mut self) {
         self.next_chores = Instant::now() + CHORE_PERIOD;
+        self.waiting.age();
         for subscription in self.subscriptions.values_mut() {
             subscription.usage /= 2;
             subscription.rerun_if(|plan| plan.inputs.volatile);
         }
         if let Some(view) = self.view.as_ref().filter(|_| budget::check_to_keep().is_err()) {
             view.conn.flush_prepared_statement_cache();
-        }
-    }
-
-    /// Ends the subscriptions without a listener that there is no more time or room for.
-    fn end_unheard(&mut self) {
-        let (now, lane_bytes) = (Instant::now(), if self.is_own() { LANE_BYTES } else { 0 });
-        for subscription in self.subscriptions.values_mut() {
-            if subscription.stream.has_listeners() {
-                subscription.unheard = None;
-                continue;
-            }
-            let (bytes, has_started) = (subscription.memory() + lane_bytes, subscription.started);
-            let unheard = subscription
-                .unheard
-                .get_or_insert_with(|| Unheard::new(&self.shared.lanes.unheard));
-            if !has_started || !unheard.may_stay(now, bytes) {
-                // Listeners are made under this lock, so none can come between the look and the end.
-                let mut streams = self.shared.streams.lock();
-                if !subscription.stream.has_listeners() {
-                    streams.end(&subscription.stream, start_over("nobody was listening"));
-                }
-            }
         }
     }
 
@@ -294,8 +347,7 @@ impl Lane {
             let fresh = kept.is_none();
             let open = || View::open(&{ self.shared.readers.lock().clone() });
             let mut view = kept.take().map_or_else(open, Ok)?;
-            let is_brief =
-                !self.is_own() || self.subscriptions.values().all(Subscription::will_follow);
+            let is_brief = !self.is_own() || self.subscriptions.values().all(|it| it.will_follow());
             view.take_lease(if is_brief { ReadKind::Brief } else { ReadKind::Repeatable });
             let members = view.members.clone();
             let commits = self.follower.between_commits(|| view.snapshot())?;
@@ -317,7 +369,14 @@ impl Lane {
     }
 
     /// Does one subscription's work, and returns the time that it took if changes forced a full run.
-    fn advance(&mut self, slot: Slot, view: &View, changes: &Changes) -> Duration {
+    /// If it must try `again` in the next round, it is added there with its usage.
+    fn advance(
+        &mut self,
+        slot: Slot,
+        view: &View,
+        changes: &Changes,
+        again: &mut Vec<(Slot, Duration)>,
+    ) -> Duration {
         let Some(mut subscription) = self.subscriptions.remove(&slot) else {
             return Duration::ZERO;
         };
@@ -341,6 +400,9 @@ impl Lane {
         let outcome = outcome.unwrap_or_else(|refusal| Err(refusal.into()));
         let (spent, cost) = (cpu_time() - started, subscription.shared_cost());
         subscription.usage += spent;
+        if matches!(outcome, Ok(true)) {
+            self.shared.lanes.full_runs.fetch_add(1, Relaxed);
+        }
         let reran = matches!(outcome, Ok(true)) && !asked_for;
         let stops = std::mem::take(&mut subscription.stops);
         let stopped = view.must_stop(stops).filter(|_| matches!(outcome, Err(Stop::OverBudget)));
@@ -349,32 +411,33 @@ impl Lane {
                 if error.code == Code::StartOver && subscription.is_query() {
                     subscription.missed = true;
                     subscription.stops = stops + 1;
+                    again.push((slot, subscription.usage));
                     self.subscriptions.insert(slot, subscription);
-                    self.waiting.insert(slot);
                     return Duration::ZERO;
                 }
                 self.end(&subscription, error);
             }
-            Err(Stop::OverBudget) if !self.is_own() => give_own_lane(&self.shared, subscription),
+            Err(Stop::OverBudget) if !self.is_own() => give_own_lane(&self.shared, *subscription),
             // The next round ends it, unless a listener has come since.
             Err(Stop::OverBudget) if was_left.load(Relaxed) => {
+                stream.ring();
                 subscription.missed = true;
+                again.push((slot, subscription.usage));
                 self.subscriptions.insert(slot, subscription);
-                self.waiting.insert(slot);
                 return Duration::ZERO;
             }
             Err(Stop::TooLong(_)) if !self.is_own() => {
                 subscription.apart_until = Some(Instant::now() + TIME_APART);
-                give_own_lane(&self.shared, subscription);
+                give_own_lane(&self.shared, *subscription);
             }
             Err(stop) => self.end(&subscription, stop.into()),
             Ok(ran)
                 if let Some(kind) = self.better_lane(cost, ran && spent < SHARED_BUDGET / 2) =>
             {
-                admit(&self.shared, subscription, kind);
+                admit(&self.shared, *subscription, kind);
             }
             Ok(_) => {
-                self.watches.set(slot, Some(&subscription.watched()));
+                self.watches.set(slot, Some(subscription.watched()));
                 self.subscriptions.insert(slot, subscription);
                 return if reran { spent } else { Duration::ZERO };
             }
@@ -412,7 +475,7 @@ impl Drop for Lane {
         if self.is_own() {
             self.shared.lanes.own.fetch_sub(1, Relaxed);
         } else if self.open {
-            let arrivals = self.arrivals().lock().take();
+            let arrivals = self.door().arrivals.lock().take();
             arrivals.into_iter().flatten().for_each(|subscription| self.add(subscription));
         }
         self.end_all(internal("the thread that followed this subscription failed"));

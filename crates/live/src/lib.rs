@@ -8,7 +8,8 @@
 //!    log.
 //! 4. Any number of listeners follow that log, each at its own pace.
 //!
-//! Quick subscriptions share one lane and light ones another. A heavy one gets its own.
+//! Quick subscriptions share a lane and light ones another, or several once they are many. A heavy one
+//! gets its own.
 //!
 //! The `plan` module works out which changes cannot affect a query. Where it cannot tell, the whole
 //! query runs again. SQLite evaluates every expression, except the aggregates that `totals`
@@ -25,6 +26,7 @@ mod listener;
 mod members;
 mod plan;
 mod query;
+mod queue;
 mod result;
 mod room;
 mod stream;
@@ -37,6 +39,7 @@ mod watches;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Statement, ValueRef};
@@ -147,6 +150,11 @@ impl Live {
     /// How many subscriptions are being followed.
     pub fn count(&self) -> usize {
         self.0.streams.lock().by_id.len()
+    }
+
+    /// How many times a subscription has run a query in full.
+    pub fn count_full_runs(&self) -> u64 {
+        self.0.lanes.full_runs.load(Relaxed)
     }
 
     async fn listen(&self, hash: u128, topic: Topic, start: Start) -> Result<Listener, ApiError> {

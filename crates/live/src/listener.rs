@@ -42,6 +42,8 @@ pub struct Start {
 pub struct Listener {
     stream: Arc<Stream>,
     log: watch::Receiver<Log>,
+    /// Dropped after `log`, by which the stream counts its listeners.
+    _leaving: Leaving,
     start: Start,
     tokens: Option<Tokens>,
     ready: VecDeque<Bytes>,
@@ -58,9 +60,13 @@ pub struct Listener {
     done: bool,
 }
 
-impl Drop for Listener {
+/// Tells a stream that a listener has left.
+struct Leaving(Arc<Stream>);
+
+impl Drop for Leaving {
     fn drop(&mut self) {
-        *self.stream.left_at.lock() = Instant::now().into_std();
+        *self.0.left_at.lock() = Instant::now().into_std();
+        self.0.ring();
     }
 }
 
@@ -70,9 +76,11 @@ fn seconds(time: Duration) -> f64 {
 
 impl Listener {
     pub(crate) fn new(stream: &Arc<Stream>, start: Start) -> Self {
+        stream.ring();
         Self {
             stream: stream.clone(),
             log: stream.log.subscribe(),
+            _leaving: Leaving(stream.clone()),
             start,
             tokens: None,
             ready: VecDeque::new(),
@@ -128,6 +136,7 @@ impl Listener {
     async fn join(&mut self, feed: &Feed) -> Result<(), ApiError> {
         let (reply, welcome) = oneshot::channel();
         self.stream.joining.lock().push(Joiner { wants_rows: !self.start.skip_rows, reply });
+        self.stream.ring();
         feed.call();
         let ended = async |log: &mut watch::Receiver<Log>| {
             let log = log.wait_for(|log| log.ended.is_some()).await;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
@@ -16,6 +17,7 @@ use tokio::sync::{oneshot, watch};
 use crate::error::{Result as Worked, start_over};
 use crate::lines::Lines;
 use crate::room::Share;
+use crate::watches::Slot;
 
 /// About what a kept chunk costs besides its lines.
 const CHUNK_OVERHEAD: usize = 128;
@@ -51,7 +53,12 @@ pub(crate) struct Stream {
     /// When a listener last left it.
     pub left_at: Mutex<Instant>,
     pub has_own_lane: AtomicBool,
+    /// Its lane's bell, and its slot there.
+    pub bell: Mutex<Option<(Bell, Slot)>>,
 }
+
+/// Lists a lane's streams that have ended, or gained or lost a listener. It need not look at the others.
+pub(crate) type Bell = Arc<Mutex<Vec<Slot>>>;
 
 /// A listener that waits for its first lines.
 pub(crate) struct Joiner {
@@ -104,7 +111,13 @@ impl Stream {
         };
         let (log, joining) = (watch::Sender::new(log), Mutex::default());
         let (left_at, has_own_lane) = (Mutex::new(Instant::now()), AtomicBool::new(false));
-        Self { id: Id(fastrand::u128(..)), caller, hash, log, joining, left_at, has_own_lane }
+        let (id, bell) = (Id(fastrand::u128(..)), Mutex::default());
+        Self { id, caller, hash, log, joining, left_at, has_own_lane, bell }
+    }
+
+    /// Between lanes nobody hears this, but a lane looks at each arrival.
+    pub fn ring(&self) {
+        self.bell.lock().iter().for_each(|(bell, slot)| bell.lock().push(*slot));
     }
 
     pub fn has_listeners(&self) -> bool {
@@ -168,6 +181,7 @@ impl Stream {
         self.log.send_modify(|log| {
             log.ended.get_or_insert(error);
         });
+        self.ring();
     }
 
     pub fn has_ended(&self) -> bool {

@@ -1,7 +1,9 @@
 //! One subscription's work in each of its lane's rounds.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,7 +19,7 @@ use crate::query::Query;
 use crate::stream::{Joiner, Stream, Welcome};
 use crate::unheard::Unheard;
 use crate::view::{View, select_by_key};
-use crate::watches::Watched;
+use crate::watches::{Routed, Watched};
 
 /// A subscription keeps about as many bytes of changes as its result has, within these bounds. To
 /// replay more would be slower than to start over.
@@ -26,6 +28,8 @@ const MOST_KEPT: usize = 16 << 20;
 
 /// The changes that may wait for a subscription's turn. Past this it runs in full.
 const DEFERRED_BYTES: usize = 256 << 10;
+/// The keys that may wait for its small queries: about twenty. For more, a full run is as quick.
+const ROUTED_BYTES: usize = 4 << 10;
 
 /// What a client asked to follow.
 pub enum Topic {
@@ -49,8 +53,10 @@ pub struct Subscription {
     /// Until when it keeps off shared lanes, because its values were too long for them.
     pub apart_until: Option<Instant>,
     topic: Topic,
-    /// The changes of rounds in which it had no turn, and their memory.
-    deferred: (Vec<Arc<Changes>>, usize),
+    /// The rounds since its last turn that changed a table which it watches whole, and their memory.
+    rounds: (Vec<Arc<Changes>>, usize),
+    /// The changes since its last turn to rows with its marks.
+    routed: Changes,
     /// One for each statement, once they are planned.
     queries: Vec<Query>,
     /// Which of them must run in full.
@@ -74,7 +80,8 @@ impl Subscription {
             stops: 0,
             apart_until: None,
             topic,
-            deferred: Default::default(),
+            rounds: Default::default(),
+            routed: Changes::default(),
             queries: Vec::new(),
             stale: BTreeSet::new(),
             table: None,
@@ -124,16 +131,31 @@ impl Subscription {
         !self.is_due() && self.queries.iter().all(|query| query.reruns().is_none())
     }
 
-    /// Keeps a round's changes for its next turn.
-    pub fn defer(&mut self, changes: &Arc<Changes>) {
-        let (rounds, bytes) = &mut self.deferred;
-        if !changes.tables.is_empty() {
-            rounds.push(changes.clone());
-            *bytes += changes.bytes();
+    /// Keeps its part of a round's `changes` for its next turn.
+    pub fn take(&mut self, routed: Routed, changes: &Arc<Changes>) {
+        let (rounds, bytes) = &mut self.rounds;
+        match routed {
+            Routed::Wide if rounds.last().is_some_and(|last| Arc::ptr_eq(last, changes)) => {}
+            Routed::Wide => {
+                rounds.push(changes.clone());
+                *bytes += changes.bytes();
+            }
+            // Only a full run can show that it is light enough to share a lane.
+            Routed::Row(table, ..) if self.stream.has_own_lane.load(Relaxed) => {
+                self.take(Routed::Table(table), changes)
+            }
+            Routed::Row(table, spelling, key) => {
+                self.routed.add_spelt(table, (spelling, key), ROUTED_BYTES)
+            }
+            Routed::Table(table) => _ = self.routed.tables.insert(table, None),
         }
-        self.missed |= *bytes > DEFERRED_BYTES;
+    }
+
+    /// A round has ended without its turn.
+    pub fn defer(&mut self) {
+        self.missed |= self.rounds.1 > DEFERRED_BYTES;
         if self.missed {
-            self.deferred = Default::default();
+            self.rounds = Default::default();
         }
     }
 
@@ -171,16 +193,20 @@ impl Subscription {
     pub fn advance(
         &mut self,
         view: &View,
-        changes: &Changes,
+        latest: &Changes,
         moves_under: Duration,
     ) -> Result<bool> {
         let (started, mut all) = (Instant::now(), Changes::default());
-        let (earlier, _) = std::mem::take(&mut self.deferred);
-        if !earlier.is_empty() {
-            earlier.iter().map(Arc::as_ref).chain([changes]).for_each(|round| all.include(round));
-            all.anything = changes.anything;
-        }
-        let changes = if earlier.is_empty() { changes } else { &all };
+        let ((rounds, _), routed) = (take(&mut self.rounds), take(&mut self.routed));
+        let changes = match &rounds[..] {
+            [] => latest,
+            [only] if std::ptr::eq(&**only, latest) => latest,
+            rounds => {
+                rounds.iter().for_each(|round| all.include(round));
+                all.anything = latest.anything;
+                &all
+            }
+        };
         self.joiners.retain(|joiner| !joiner.reply.is_closed());
         if self.missed || !self.stale.is_empty() {
             self.plan(view)?;
@@ -189,7 +215,7 @@ impl Subscription {
         let mut listing = wants_rows.then(|| Lines::new(view.readers.spool()));
         let reran = match self.table {
             Some(table) => self.notify(view, changes, table).map(|()| false)?,
-            None => self.update(view, changes, listing.as_mut())?,
+            None => self.update(view, (changes, &routed), listing.as_mut())?,
         };
         // SQLite gives up the snapshot at a refused allocation, and planning goes on after an error.
         if view.conn.is_autocommit() {
@@ -219,6 +245,7 @@ impl Subscription {
             }
             self.table = found;
         }
+        self.queries.reserve_exact(self.statements().len() - self.queries.len());
         for at in self.outdated(view) {
             let statement = view.schema.convert_for(&self.statements()[at], &self.stream.caller)?;
             let plan = Plan::new(&statement, view)?;
@@ -243,7 +270,7 @@ impl Subscription {
     fn update(
         &mut self,
         view: &View,
-        changes: &Changes,
+        (changes, routed): (&Changes, &Changes),
         mut listing: Option<&mut Lines>,
     ) -> Result<bool> {
         let (last_id, started, mut reran) = (self.stream.last_id(), self.started, false);
@@ -260,6 +287,7 @@ impl Subscription {
             if let Some(listing) = &mut listing {
                 listing.query = number;
             }
+            let changes = if self.queries[at].is_wide() { changes } else { routed };
             let changes = (!self.missed && !self.stale.contains(&at)).then_some(changes);
             reran |=
                 self.queries[at].advance(view, changes, &mut report, listing.as_deref_mut())?;
@@ -287,7 +315,7 @@ impl Subscription {
 
     /// Gives waiting listeners their first lines.
     fn welcome(&mut self, rows: Option<Bytes>, started: Instant) {
-        for Joiner { wants_rows, reply } in std::mem::take(&mut self.joiners) {
+        for Joiner { wants_rows, reply } in take(&mut self.joiners) {
             let columns = self.queries.iter().enumerate().map(|(at, query)| {
                 let columns = QueryEvent::Columns(query.plan.columns.clone());
                 line(&match self.number(at) {

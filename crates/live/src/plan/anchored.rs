@@ -112,6 +112,13 @@ impl Anchored {
         })
     }
 
+    /// Whether it reads one table, whose keys tell their anchors, and finds an anchor's rows at once.
+    pub fn is_direct(&self) -> bool {
+        matches!(&self.hops[..], [hop] if hop.key_parts.is_some())
+            && self.detached.is_empty()
+            && self.wide_read.is_none()
+    }
+
     /// The memos as of this snapshot.
     pub fn memorise(&self, view: &View) -> Result<Memos> {
         let memos = self.hops.iter().filter(|hop| hop.key_parts.is_none()).map(|hop| {

@@ -1,7 +1,8 @@
 //! Plans for a query whose equalities limit every table to a few rows.
 //!
 //! The result depends on those rows alone, whatever the query does with them. It can change only
-//! when one of them does, or when another row starts to match.
+//! when one of them does, or when another row starts to match. If it reads one table, and each result
+//! row has its anchor, only the anchors of those rows are computed again.
 
 use meshrow_core::rows::{ColumnId, TableId, Value};
 use meshrow_schema::lexer::tokenize;
@@ -42,7 +43,7 @@ enum Input {
 
 impl Keyed {
     pub fn plan(graph: &Graph, catalog: &Catalog) -> Option<Self> {
-        let mut lookups: Vec<Lookup> = Vec::new();
+        let mut lookups: Vec<Lookup> = Vec::with_capacity(graph.tables.len());
         while lookups.len() < graph.tables.len() {
             let open = (0..graph.tables.len()).rev();
             let open = open.filter(|source| lookups.iter().all(|done| done.source != *source));
@@ -78,7 +79,7 @@ impl Keyed {
             let mut rows = Vec::new();
             let parents = lookup.parent.map_or(&[Vec::new()][..], |at| &found[at]).to_vec();
             for values in lookup.tuples(&parents)? {
-                watched.marks.push(value_mark(table.id, &values));
+                watched.marks.extend([value_mark(table.id, &values)]);
                 rows.extend(view.rows(&lookup.sql, &values, MOST - rows.len())?);
                 steps = steps.saturating_add(take_steps()?);
                 if steps > MOST_STEPS {

@@ -87,6 +87,7 @@ impl Plan {
         if let Some(parsed) = parse(&plan.sql, view, aggregates) {
             plan.refine(&parsed, view, aggregates);
         }
+        plan.parts.shrink_to_fit();
         // The analysis takes any failure for a query that it does not understand.
         view.check_limits().map(|()| plan)
     }
@@ -94,6 +95,11 @@ impl Plan {
     /// Whether it runs any statement but the query as it was written, to make the result.
     pub fn is_rewritten(&self) -> bool {
         self.totals.is_some() || self.parts.iter().any(|part| part.anchored.is_some())
+    }
+
+    /// Whether a [keyed](Keyed) plan can follow the changes to its few rows, and need not run again.
+    pub fn follows_rows(&self) -> bool {
+        self.parts.iter().all(|part| part.anchored.as_ref().is_some_and(Anchored::is_direct))
     }
 
     pub fn run_as_written(&mut self, reason: &'static str) {

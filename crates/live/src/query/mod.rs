@@ -11,12 +11,15 @@ use crate::lines::Lines;
 use crate::plan::{Part, Plan};
 use crate::totals::Groups;
 use crate::view::{View, cpu_time};
-use crate::watches::Watched;
+use crate::watches::{Watched, key_mark};
 
 mod listing;
 
 /// Following a change gets this, or as long as a full run takes if that is more.
 const LEAST_FOLLOW_BUDGET: Duration = Duration::from_millis(1);
+/// A row that leaves a small result keeps its mark. So the query runs again, and drops such marks, once it
+/// has twice as many as its last run gave it, and this many more.
+const SPARE_MARKS: usize = 16;
 const REWRITE_FAILED: &str =
     "one of its expressions fails on a row that only a run of the whole query leaves out";
 
@@ -29,6 +32,7 @@ pub struct Query {
     /// The CPU time of the last full run.
     pub cost: Duration,
     result: Kept,
+    most_marks: usize,
     /// Present while the plan's totals make the result.
     groups: Option<Groups>,
     /// Why they no longer do.
@@ -45,6 +49,7 @@ impl Query {
             watched,
             cost: Duration::ZERO,
             result,
+            most_marks: 0,
             groups: None,
             totals_failure: None,
             obstacle: None,
@@ -69,16 +74,22 @@ impl Query {
         self.result.rows.bytes
     }
 
+    /// Whether any change to its tables matters, and not only those to rows with its marks.
+    pub fn is_wide(&self) -> bool {
+        !self.watched.wide.is_empty()
+    }
+
     /// Why its work is not limited to the rows that a change reaches, if it is not.
     pub fn reruns(&self) -> Option<&str> {
         if self.plan.inputs.volatile {
             return Some("it reads the clock or random numbers, so it runs again every second");
         }
-        self.obstacle.as_ref()?.as_deref().filter(|_| !self.watched.wide.is_empty())
+        self.obstacle.as_ref()?.as_deref().filter(|_| self.is_wide())
     }
 
     /// Brings the result up to the snapshot, and says whether that took a full run. Without `changes`
-    /// it does. It writes the rows to `listing`, in the query's order.
+    /// it does. Unless it [is wide](Self::is_wide), it needs only those to rows with its marks. It writes
+    /// the rows to `listing`, in the query's order.
     pub fn advance(
         &mut self,
         view: &View,
@@ -140,15 +151,28 @@ impl Query {
 
     /// [`Stop::OverBudget`] asks for a rerun.
     fn follow(&mut self, view: &View, changes: &Changes, differences: Differences) -> Result<()> {
-        let Self { plan, result, watched, .. } = self;
-        if !watched.tables.iter().any(|table| changes.tables.contains_key(table)) {
+        if !self.watched.tables.iter().any(|table| changes.tables.contains_key(table)) {
             return Ok(());
         }
+        if !self.is_wide() {
+            self.mark(changes)?;
+        }
+        let Self { plan, result, .. } = self;
         view.within(self.cost.max(LEAST_FOLLOW_BUDGET), || match &mut self.groups {
-            _ if watched.wide.is_empty() => Err(Stop::OverBudget),
             Some(groups) => groups.advance(plan, view, Some(changes), result, differences),
             None => result.follow(&plan.parts, &plan.params, view, changes, differences),
         })
+    }
+
+    /// Watches the changed rows from now on, since any of them may have started to match.
+    fn mark(&mut self, changes: &Changes) -> Result<()> {
+        let Watched { tables, marks, .. } = &mut self.watched;
+        for keys in tables.iter().filter_map(|table| changes.tables.get(table)) {
+            let keys =
+                keys.as_ref().filter(|_| self.plan.follows_rows()).ok_or(Stop::OverBudget)?;
+            marks.extend(keys.keys().map(|key| key_mark(key)));
+        }
+        if marks.len() > self.most_marks { Err(Stop::OverBudget) } else { Ok(()) }
     }
 
     fn rerun(
@@ -165,7 +189,7 @@ impl Query {
             let listing = listing.take_if(|_| parts.len() == 1 || !inputs.ordered);
             self.groups = None;
             self.result.rerun(parts, params, view, differences, listing)?;
-            if is_wide {
+            if is_wide || self.plan.follows_rows() {
                 self.result.memorise(parts, view)?;
             }
         }
@@ -192,7 +216,8 @@ impl Query {
             Err(Stop::OverBudget) => view.check_limits().map(|()| Watched::whole(tables))?,
             narrowed => narrowed.map(|()| watched)?,
         };
-        Ok(!self.watched.wide.is_empty())
+        self.most_marks = 2 * self.watched.marks.len() + SPARE_MARKS;
+        Ok(self.is_wide())
     }
 
     /// Says whether the totals made the result.

@@ -2,6 +2,7 @@
 
 mod as_written;
 mod costs;
+mod crowd;
 mod harness;
 mod incremental;
 mod indexes;

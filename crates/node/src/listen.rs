@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -160,7 +160,7 @@ impl Ticket {
         match self {
             Self::Admitted(mut crowded) => {
                 if speaks(&stream, crowded.changed(), stopping).await {
-                    give_way(serve(stream, None), crowded.changed()).await;
+                    give_way(pin!(serve(stream, None)), crowded.changed()).await;
                 }
             }
             Self::Refused { refusal, permit, slow_refusals } => {
@@ -174,7 +174,7 @@ impl Ticket {
                             () = time_is_up(permit, &slow_refusals) => {}
                         }
                     };
-                    give_way(refusing, many_are_refused(&refusals)).await;
+                    give_way(Box::pin(refusing), many_are_refused(&refusals)).await;
                 }
             }
         }
@@ -210,14 +210,13 @@ async fn speaks(stream: &TcpStream, crowded: impl Future, stopping: impl Future)
 }
 
 /// Runs `serving` to its end, unless it has not called [`keep_place`] when `crowded` resolves.
-async fn give_way(serving: impl Future<Output = ()>, crowded: impl Future) {
-    let mut serving = pin!(serving);
+async fn give_way(mut serving: impl Future<Output = ()> + Unpin, crowded: impl Future) {
     let mut must_leave = pin!(async {
         sleep(INTRODUCTION).await;
         crowded.await;
     });
     let either = poll_fn(|cx| {
-        let has_ended = serving.as_mut().poll(cx).is_ready();
+        let has_ended = Pin::new(&mut serving).poll(cx).is_ready();
         VISIT.with(|visit| {
             visit.read_in_turn.set(0);
             match (has_ended || visit.is_dismissed.get(), visit.keeps_place.get()) {

@@ -71,7 +71,9 @@ pub fn run<F: Future<Output = ()> + Send + 'static>(
         Some(settings) => engine.block_on(follow(config, &settings, &clients, postgres)),
         None => engine.block_on(live(config, &clients, postgres)),
     };
-    clients.stop();
+    // They end with the process. A connection keeps timers of the threads that it has left, and would panic
+    // if it ran after one of those had stopped.
+    std::mem::forget(clients);
     // A DNS lookup is not worth waiting for.
     engine.shutdown_background();
     outcome

@@ -25,7 +25,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use meshrow_api::ApiError;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use super::outbox::Outbox;
@@ -34,7 +34,7 @@ use super::routes::{self, App};
 use super::shortcut::{self, Shortcut};
 use super::unheeded::Unheeded;
 use super::wire::{Stream, Wire};
-use super::{DRAIN_TIME, body, guard, removal, reply};
+use super::{DRAIN_TIME, body, endless, guard, removal, reply};
 use crate::{Node, RequestKind, keep_place, listen, record};
 
 /// The most that a connection of HTTP/1 reads at once, and the limit on any request's head.
@@ -60,6 +60,8 @@ pub(super) struct Connection {
     is_closing: AtomicBool,
     /// Present if the last request suits the shortcut. It is set once all of a good reply is taken.
     is_answered: Mutex<Option<Arc<AtomicBool>>>,
+    /// Gets the body of the last request's reply, if that is [endless].
+    endless: Mutex<Option<oneshot::Receiver<Body>>>,
 }
 
 /// Sets its flag when it is dropped.
@@ -86,6 +88,7 @@ impl Connection {
             has_asked,
             is_closing,
             is_answered,
+            endless: Mutex::default(),
         }
     }
 
@@ -147,8 +150,12 @@ impl Connection {
         }
         let mut shortcut = Shortcut::new(self);
         loop {
-            wire = Box::pin(self.serve_http1(wire, &is_flushed)).await?;
-            shortcut.serve(&mut wire).await?;
+            let body;
+            (wire, body) = Box::pin(self.serve_http1(wire, &is_flushed)).await?;
+            if let Some(body) = body {
+                endless::send(&mut wire, body).await?;
+            }
+            Box::pin(shortcut.serve(&mut wire)).await?;
         }
     }
 
@@ -169,12 +176,12 @@ impl Connection {
     }
 
     /// Gives the wire back once it has sent the whole answer to a request that suits the shortcut, with no
-    /// further one begun.
+    /// further one begun. Or else once it has sent the head of an [endless] reply, with that reply's body.
     async fn serve_http1<'a, S: Stream>(
         &self,
         wire: Wire<'a, S>,
         is_flushed: &AtomicBool,
-    ) -> Option<Wire<'a, S>> {
+    ) -> Option<(Wire<'a, S>, Option<Body>)> {
         let mut builder = http1::Builder::new();
         // Pooled connections may idle for as long as they like. TCP keep-alive finds the dead ones.
         builder.header_read_timeout(None).max_buf_size(BUFFER_BYTES);
@@ -182,23 +189,26 @@ impl Connection {
         let service = service_fn(|request| self.answer(request));
         let mut serving = builder.serve_connection(TokioIo::new(wire), service);
         let mut is_told = false;
-        poll_fn(|cx| {
+        let body = poll_fn(|cx| {
             if self.is_closing() && !std::mem::replace(&mut is_told, true) {
                 Pin::new(&mut serving).graceful_shutdown();
             }
             if serving.poll_unpin(cx).is_ready() {
                 return Poll::Ready(None);
             }
-            let is_idle = !is_told
-                && is_flushed.load(Relaxed)
-                && self.is_answered.lock().take_if(|it| it.load(Relaxed)).is_some();
-            if is_idle { Poll::Ready(Some(())) } else { Poll::Pending }
+            if !is_flushed.load(Relaxed) {
+                return Poll::Pending;
+            }
+            let body = self.endless.lock().as_mut().and_then(|it| it.try_recv().ok());
+            let is_idle =
+                !is_told && self.is_answered.lock().take_if(|it| it.load(Relaxed)).is_some();
+            if is_idle || body.is_some() { Poll::Ready(Some(body)) } else { Poll::Pending }
         })
         .await?;
         let parts = serving.into_parts();
         let mut wire = parts.io.into_inner();
         wire.put_back(&parts.read_buf);
-        Some(wire)
+        Some((wire, body))
     }
 
     fn answer(
@@ -219,6 +229,10 @@ impl Connection {
         }
         let is_answered = shortcut::body_bytes(&request).map(|_| Arc::default());
         self.is_answered.lock().clone_from(&is_answered);
+        // Writes are spared the channel.
+        let may_last = is_answered.is_none() && endless::suits(&request);
+        let (taker, endless) = may_last.then(oneshot::channel).unzip();
+        *self.endless.lock() = endless;
         let refusal = refusal.or_else(|| guard::lack_of_room(self.full.as_ref(), &request));
         let refusal = refusal.or_else(|| self.outbox.refusal_of_write(&request));
         let mut tally = (is_public || refusal.is_some()).then(|| self.unheeded.count());
@@ -281,7 +295,7 @@ impl Connection {
                         error
                     }))
                 }),
-                (None, None) => reply,
+                (None, None) => taker.into_iter().fold(reply, endless::divert),
             })
         }
     }

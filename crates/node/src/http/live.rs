@@ -11,6 +11,7 @@ use meshrow_live::{Listener, Start};
 
 use super::activity::listed_body;
 use super::body;
+use super::endless::Endless;
 use super::params::Params;
 use super::queues::Ends;
 use super::reply::{self, Reply};
@@ -134,5 +135,6 @@ async fn stream(
         let value = HeaderValue::try_from(value).expect("letters and digits fit a header");
         response.headers_mut().insert(name, value);
     }
+    response.extensions_mut().insert(Endless);
     Ok(response)
 }

@@ -4,6 +4,7 @@ mod activity;
 mod body;
 mod confirmed;
 mod connection;
+mod endless;
 mod follow;
 mod guard;
 mod history;
@@ -66,10 +67,14 @@ pub(crate) async fn serve(listener: TcpListener, node: Node) {
             let connection = Connection::new(own, router, queues.ends(&stream), full);
             let stream = Socket::new(stream);
             let Some(tls) = tls else { return connection.attend(stream, is_stopping).await };
-            if let Ok(Ok(mut stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
-                stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
-                connection.attend(stream, is_stopping).await;
-            }
+            // Unboxed, this would more than double the memory of a connection without TLS.
+            let with_tls = Box::pin(async move {
+                if let Ok(Ok(mut stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
+                    stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+                    connection.attend(stream, is_stopping).await;
+                }
+            });
+            with_tls.await;
         });
     }
     drop(listener);

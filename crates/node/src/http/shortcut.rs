@@ -37,15 +37,21 @@ const PATIENCE: Duration = Duration::from_millis(100);
 /// The length of the request's body, if it is one for the shortcut. Any doubt about where it ends, or
 /// about what follows it, is left to hyper.
 pub(super) fn body_bytes<B>(request: &Request<B>) -> Option<usize> {
-    let headers = request.headers();
-    let is_plain = [QUERIES, TRANSACTIONS].contains(&request.uri().path())
-        && (request.method(), request.version()) == (&Method::POST, Version::HTTP_11)
-        && ![TRANSFER_ENCODING, EXPECT, UPGRADE].iter().any(|name| headers.contains_key(name))
-        && (headers.get_all(CONNECTION).iter())
-            .all(|it| it.as_bytes().eq_ignore_ascii_case(b"keep-alive"));
-    let mut lengths = is_plain.then(|| headers.get_all(CONTENT_LENGTH))?.into_iter();
+    let suits = [QUERIES, TRANSACTIONS].contains(&request.uri().path())
+        && request.method() == Method::POST
+        && is_plain(request);
+    let mut lengths = suits.then(|| request.headers().get_all(CONTENT_LENGTH))?.into_iter();
     let (length, rest) = take_length(lengths.next()?.as_bytes())?;
     (rest.is_empty() && lengths.next().is_none()).then_some(length)
+}
+
+/// Whether it is of HTTP/1.1, and asks for nothing that bears on its connection.
+pub(super) fn is_plain<B>(request: &Request<B>) -> bool {
+    let headers = request.headers();
+    request.version() == Version::HTTP_11
+        && ![TRANSFER_ENCODING, EXPECT, UPGRADE].iter().any(|name| headers.contains_key(name))
+        && (headers.get_all(CONNECTION).iter())
+            .all(|it| it.as_bytes().eq_ignore_ascii_case(b"keep-alive"))
 }
 
 /// The number that these bytes begin with, and the rest of them.

@@ -47,7 +47,7 @@ pub(crate) struct ClientThreads {
     /// Its blocking threads give way to all others. A thread cannot take that back without privilege,
     /// so they are a pool of their own.
     pub bulk: Handle,
-    bulk_runtime: Mutex<Option<Runtime>>,
+    _bulk_runtime: Runtime,
     /// Each with a token, of which each of its connections holds a clone.
     started: Mutex<Vec<(Runtime, Arc<()>)>>,
     for_followers: Mutex<Vec<(Runtime, Arc<()>)>>,
@@ -118,9 +118,9 @@ impl ClientThreads {
         let mut builder = Builder::new_current_thread();
         builder.thread_stack_size(meshrow_store::budget::STACK_BYTES);
         let runtime = builder.thread_name("slow reads").on_thread_start(give_way).build()?;
-        let (bulk, bulk_runtime) = (runtime.handle().clone(), Mutex::new(Some(runtime)));
+        let bulk = runtime.handle().clone();
         let (for_followers, for_writers) = Default::default();
-        Ok(Self { most, first, bulk, bulk_runtime, started, for_followers, for_writers })
+        Ok(Self { most, first, bulk, _bulk_runtime: runtime, started, for_followers, for_writers })
     }
 
     /// Serves a connection, on whichever threads suit it.
@@ -194,10 +194,9 @@ impl ClientThreads {
         name: &str,
         (most, share): (usize, usize),
     ) -> (Handle, Arc<()>) {
-        let is_stopped = self.bulk_runtime.lock().is_none();
         let mut started = threads.lock();
         let all_busy = started.iter().all(|(_, token)| Arc::strong_count(token) > share);
-        if all_busy && started.len() < most && !is_stopped {
+        if all_busy && started.len() < most {
             // Without another thread, the client shares one.
             started.extend(start_one(name).map(|runtime| (runtime, Arc::default())));
         }
@@ -240,17 +239,6 @@ impl ClientThreads {
             own.may_leave -= 1;
         }
         Place::Writers(better)
-    }
-
-    /// Ends the threads, without waiting for a slow query.
-    pub fn stop(&self) {
-        self.bulk_runtime.lock().take().into_iter().for_each(Runtime::shutdown_background);
-        for threads in [&self.started, &self.for_followers] {
-            let started = std::mem::take(&mut *threads.lock());
-            started.into_iter().for_each(|(runtime, _)| runtime.shutdown_background());
-        }
-        let for_writers = std::mem::take(&mut *self.for_writers.lock());
-        for_writers.into_iter().for_each(|thread| thread.runtime.shutdown_background());
     }
 }
 

@@ -94,7 +94,8 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | How do reads stay quick? | [Client threads](client-threads.md), [Quick reads](quick-reads.md), [Short of cores](short-of-cores.md) |
 | What stops one client from hurting the rest? | [Budgets](budgets.md), [Grants](grants.md), [Overload](overload.md), [Fair by cost](fair-by-cost.md) |
 | How do PostgreSQL clients work? | [Transactions](postgres-transactions.md), [Running once](running-once.md), [Dialect](postgres-dialect.md), [One translator](one-translator.md), [SQLite's own faults](sqlite-faults.md), [Ignored clauses](ignored-clauses.md), [Tools](tools.md) |
-| How do live queries work? | [Live queries](live-queries.md), [Incremental subscriptions](incremental-subscriptions.md) |
+| How do live queries work? | [Live queries](live-queries.md), [Incremental subscriptions](incremental-subscriptions.md), [Many subscriptions](many-subscriptions.md) |
+| What do thousands of tables or of strict writes cost? | [Many tables](many-tables.md), [Waiting strict writes](waiting-strict-writes.md) |
 | How do rows become files and names? | [Templates and DNS](templates-and-dns.md) |
 | How do rows go by themselves? | [Leases and expiry](leases.md) |
 | How do undo and dumps work? | [History](history.md), [Undo](undo.md), [Dumps](dumps.md) |

@@ -43,7 +43,7 @@ The runs on four cores shared them with each other, or with builds.
 - **D, the recorder.** The self-test corrupted a read of which the check demanded nothing. It now picks other reads, and catches every corruption in those records. Why the pick for staleness missed was not traced.
 - **E, open.** With the load still running, a schema change was refused for 15 s. Once, two voters took 14 and 25 s to catch up. The other time all were ready, and rival schema changes timed out beside slow transactions. In the first run two plain writes also took 5.1 and 5.5 s. On eight cores the same seed decided in 0.07 s. That points to starved cores, and does not prove it. Nobody tried 0.5.0.
 - **F, the recorder.** It took a node's correct warning that its disk was rolled back for damage.
-- **G, open.** Just after a node had logged `stopped`, a client's task polled a timer of a runtime that had been shut down, and the panic was logged.
+- **G, [since mended](bugs/panic_at_a_clean_stop.md).** Just after a node had logged `stopped`, a client's task polled a timer of a runtime that had been shut down, and the panic was logged.
 - **H, the recorder, not mended.** One client does not check that its last write is there. It went on at number 34 after its first 33 were stranded by a retirement. That one hole explains all 596 reads that seemed partial. The skips that the feed's check showed are at that same write.
 
 No second person has reviewed these changes to the recorder.

@@ -1,0 +1,23 @@
+# Thousands of waiting strict writes
+
+**In short.** The engine walked every waiting strict write at each of its turns. They are now ordered by deadline. Each is still asked about by itself.
+
+## The problem
+
+A stress test had 8,000 connections make strict writes on one node. Its engine was 90% busy, against 10% for plain writes, and peers' writes showed there after 530 ms at p99, against 167. A profile showed `Strict::tick` and `Strict::deadline`.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| **A set of deadlines beside the map of writes** | Built. Due writes are handled in the order of their tickets, as before. So the same messages leave in the same order, and every simulated history stays as it was |
+| One question for the newest write, whose answer covers the earlier ones | Not built. Each question also carries the position that its write read, and a later write's need not cover an earlier one's. A large write would also hold up the small ones before it |
+| One question for the writes of 5 ms, while many wait | Not built. It needs the union of their positions, and changes what the simulator must check |
+
+## Result
+
+One run of that test on a busy machine gave a p99 of 205 ms beside strict writes, and 189 beside plain ones. The engine was 41% busy. `cargo bench --bench stalls -- strict` measures the like.
+
+## What is left
+
+Each write costs the engine a question to three peers or more, repeated after 100 ms, and their answers. Between three regions, 8,000 connections got 9,200 confirmations a second, where the round trip allows 36,000. We think that the questions fill the links' windows, and have not traced it. In a large fleet whose strict writes cannot be confirmed, 10,000 of them ask 24 peers each every second. That was not run. The third option would cure both.

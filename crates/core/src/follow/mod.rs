@@ -32,7 +32,7 @@ pub use self::answers::Answers;
 pub use self::changes::Touched;
 pub use self::compare::{Draft, compare};
 pub use self::follower::{Attempt, Due, Ending, Follower, Step, Terms};
-pub use self::ring::{Cursor, Gone, Ring};
+pub use self::ring::{Cursor, Gone, READ_BYTES, Ring};
 pub use self::tree::{Row, Shape, Table, Tree};
 pub use self::wire::{
     Answer, Ask, Batch, Beat, Fitness, Frame, Frames, Hello, Malformed, MembersChange, Offer,

@@ -10,8 +10,8 @@ use crate::rows::TableId;
 
 /// About what a kept batch costs besides its body.
 const BATCH_OVERHEAD: usize = 160;
-/// A stream takes about this much at a time.
-const READ_BYTES: usize = 64 << 10;
+/// A stream takes about this much at a time. If it gets less, it has all.
+pub const READ_BYTES: usize = 64 << 10;
 
 /// The batches after a place are no longer kept, or were never known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

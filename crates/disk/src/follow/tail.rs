@@ -33,8 +33,6 @@ use crate::{Error, snapshot};
 const LINGER: Duration = Duration::from_secs(60);
 /// A round's transactions may have this many bytes of effects. Their keys take ten times as much memory.
 const MOST_EFFECT_BYTES: usize = MAX_BATCH_BYTES / 2;
-/// Each batch costs each stream a system call, so rounds are this far apart for each stream.
-const GAP_FOR_STREAM: Duration = Duration::from_micros(4);
 /// How often a moment is frozen again because its epoch has ended.
 const TRIES: usize = 3;
 /// A follower's place may lie this many batches back, and still spare it the reading of tables.
@@ -207,8 +205,6 @@ impl Tail {
                 });
             }
             self.answer(asked);
-            let gap = GAP_FOR_STREAM * self.hub.streams.load(Relaxed) as u32;
-            thread::sleep(gap.saturating_sub(began.elapsed()));
         }
         Ok(())
     }

@@ -148,15 +148,23 @@ pub struct Stream {
 }
 
 impl Stream {
+    /// What there is to send now, which may be nothing, or `None` at the end.
+    pub fn take(&mut self) -> Option<Vec<Bytes>> {
+        let state = self.hub.state.read();
+        (state.endings == self.endings).then_some(())?;
+        state.ring.read(&mut self.cursor, now()).ok()
+    }
+
+    /// Hears when any stream of this node may have more.
+    pub fn news(&self) -> watch::Receiver<()> {
+        self.news.clone()
+    }
+
     /// Waits until there is something to send, or gives `None` at the end.
     pub async fn next(&mut self) -> Option<Vec<Bytes>> {
         loop {
             self.news.mark_unchanged();
-            let pieces = {
-                let state = self.hub.state.read();
-                (state.endings == self.endings).then_some(())?;
-                state.ring.read(&mut self.cursor, now()).ok()?
-            };
+            let pieces = self.take()?;
             if !pieces.is_empty() {
                 return Some(pieces);
             }

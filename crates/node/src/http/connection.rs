@@ -28,9 +28,11 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use super::follow::FOLLOW;
 use super::outbox::Outbox;
 use super::queues::Ends;
 use super::routes::{self, App};
+use super::senders::{Senders, Takeover};
 use super::shortcut::{self, Shortcut};
 use super::unheeded::Unheeded;
 use super::wire::{Stream, Wire};
@@ -50,6 +52,8 @@ pub(super) struct Connection {
     pub node: Node,
     pub users: removal::Users,
     routes: TowerToHyperService<Router>,
+    senders: Senders,
+    takeover: Takeover,
     ends: Option<Ends>,
     /// Why the node has no room for it, if so.
     full: Option<ApiError>,
@@ -74,13 +78,20 @@ impl Drop for Done {
 }
 
 impl Connection {
-    pub fn new(node: Node, router: Router, ends: Option<Ends>, full: Option<ApiError>) -> Self {
+    pub fn new(
+        node: Node,
+        (router, senders): (Router, Senders),
+        ends: Option<Ends>,
+        full: Option<ApiError>,
+    ) -> Self {
         let (users, unheeded, outbox, has_asked, is_closing, is_answered) = Default::default();
         let routes = TowerToHyperService::new(router);
         Self {
             node,
             users,
             routes,
+            senders,
+            takeover: Takeover::default(),
             ends,
             full,
             unheeded,
@@ -152,6 +163,11 @@ impl Connection {
         loop {
             let body;
             (wire, body) = Box::pin(self.serve_http1(wire, &is_flushed)).await?;
+            let handover = self.takeover.0.lock().take();
+            if let Some(handover) = handover {
+                Box::pin(self.senders.send(wire.stream, handover)).await;
+                return None;
+            }
             if let Some(body) = body {
                 endless::send(&mut wire, body).await?;
             }
@@ -177,6 +193,7 @@ impl Connection {
 
     /// Gives the wire back once it has sent the whole answer to a request that suits the shortcut, with no
     /// further one begun. Or else once it has sent the head of an [endless] reply, with that reply's body.
+    /// Or that of a follower's stream, which has left its [`Takeover`].
     async fn serve_http1<'a, S: Stream>(
         &self,
         wire: Wire<'a, S>,
@@ -202,7 +219,8 @@ impl Connection {
             let body = self.endless.lock().as_mut().and_then(|it| it.try_recv().ok());
             let is_idle =
                 !is_told && self.is_answered.lock().take_if(|it| it.load(Relaxed)).is_some();
-            if is_idle || body.is_some() { Poll::Ready(Some(body)) } else { Poll::Pending }
+            let is_free = is_idle || body.is_some() || self.takeover.0.lock().is_some();
+            if is_free { Poll::Ready(Some(body)) } else { Poll::Pending }
         })
         .await?;
         let parts = serving.into_parts();
@@ -257,6 +275,9 @@ impl Connection {
                 }
                 if let Some(ends) = &self.ends {
                     request.extensions_mut().insert(ends.clone());
+                }
+                if request.version() == Version::HTTP_11 && request.uri().path() == FOLLOW {
+                    request.extensions_mut().insert(self.takeover.clone());
                 }
                 Ok(Either::Right(self.routes.call(request)))
             }

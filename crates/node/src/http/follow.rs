@@ -1,19 +1,29 @@
 //! The routes for followers, and those that a follower has itself.
 
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
+
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
+use axum::http::header::CONNECTION;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use meshrow_api::{ActivityKind, ApiError, Code};
 use meshrow_core::follow;
+use meshrow_disk::follow::Stream;
 
 use super::activity::{ACTIVITY, listed_body};
 use super::body;
 use super::queues::Ends;
 use super::reply::{self, Failure, Reply};
 use super::routes::{App, Who};
+use super::senders::{Handover, Takeover};
 use crate::follower::{Order, refusal};
-use crate::{Visitor, record};
+use crate::{Node, Visitor, record};
 
 pub(super) const FOLLOW: &str = "/v1/follow";
 const BINARY: &str = "application/octet-stream";
@@ -43,6 +53,7 @@ pub(super) async fn serve(
     State(App { node }): State<App>,
     Extension(caller): Who,
     ends: Option<Extension<Ends>>,
+    takeover: Option<Extension<Takeover>>,
     mut body: Body,
 ) -> Reply {
     let request = follow::decode(&body::read(&mut body, body::MAX_OTHER_BYTES).await?);
@@ -54,14 +65,33 @@ pub(super) async fn serve(
         follow::Request::Probe => follow::encode(&node.fitness().await?).into(),
         follow::Request::Stream { place, scope } => {
             let batches = node.stream_to_follower(&caller, place, &scope)?;
-            crate::threads::note_follower();
+            let visitor = Visitor { caller: &caller, address: ends.map(|it| it.client) };
+            if let Some(Extension(takeover)) = takeover {
+                return Ok(hand_over(&node, visitor, batches, takeover));
+            }
             let runs =
                 stream::unfold(batches, async |mut it| Some((stream::iter(it.next().await?), it)));
-            let visitor = Visitor { caller: &caller, address: ends.map(|it| it.client) };
             listed_body((&node, visitor), (ActivityKind::Follower, ""), runs.flatten())
         }
     };
     Ok(reply::with_type(BINARY, body))
+}
+
+/// A reply of which hyper sends only the head.
+fn hand_over(node: &Node, visitor: Visitor, stream: Stream, takeover: Takeover) -> Response {
+    let (activities, caller) = (node.activities(), visitor.caller.clone());
+    let (is_cancelled, id) = (Arc::<AtomicBool>::default(), activities.new_id());
+    let flag = is_cancelled.clone();
+    let _listed =
+        activities.add((id, ActivityKind::Follower), visitor, move || flag.store(true, Relaxed));
+    _listed.run("");
+    let mut handover = Some(Handover { stream, caller, is_cancelled, _listed });
+    // It is first polled once the head has been written.
+    let body = stream::poll_fn(move |_| {
+        handover.take().into_iter().for_each(|it| *takeover.0.lock() = Some(it));
+        Poll::<Option<Result<Bytes, Infallible>>>::Pending
+    });
+    ([(CONNECTION, "close")], reply::with_type(BINARY, Body::from_stream(body))).into_response()
 }
 
 pub(super) async fn obey(

@@ -19,6 +19,7 @@ mod queues;
 mod removal;
 mod reply;
 mod routes;
+mod senders;
 mod shortcut;
 mod unheeded;
 mod wire;
@@ -45,7 +46,7 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 pub(crate) async fn serve(listener: TcpListener, node: Node) {
     let _vital = Vital("the HTTP listener");
     let router = routes::router(node.clone());
-    let queues = Queues::open();
+    let (queues, senders) = (Queues::open(), senders::Senders::default());
     let mut reloads = node.reloads();
     let mut tls = acceptor(&node.access());
     // Each connection holds a receiver. It is woken by a reload too.
@@ -63,8 +64,9 @@ pub(crate) async fn serve(listener: TcpListener, node: Node) {
         };
         let (own, router, tls) = (node.clone(), router.clone(), tls.clone());
         let (queues, is_stopping) = (queues.clone(), is_stopping.subscribe());
+        let senders = senders.clone();
         node.attend(arrival, move |stream, full| async move {
-            let connection = Connection::new(own, router, queues.ends(&stream), full);
+            let connection = Connection::new(own, (router, senders), queues.ends(&stream), full);
             let stream = Socket::new(stream);
             let Some(tls) = tls else { return connection.attend(stream, is_stopping).await };
             // Unboxed, this would more than double the memory of a connection without TLS.

@@ -26,7 +26,6 @@ pub(super) struct Habit {
     writes: u32,
     returns: u32,
     has_read: bool,
-    has_follower: bool,
     /// It has moved, and the thread that it left still waits for its socket's events.
     pub is_socket_behind: bool,
 }
@@ -35,15 +34,11 @@ pub(super) struct Habit {
 pub(super) enum Trend {
     Writes,
     Reads,
-    Follower,
 }
 
 impl Habit {
     /// Says when the connection may be better off on another thread.
     pub fn review(&mut self, is_with_writers: bool) -> Option<Trend> {
-        if std::mem::take(&mut self.has_follower) {
-            return Some(Trend::Follower);
-        }
         if std::mem::take(&mut self.has_read) {
             self.writes = 0;
             self.returns = DOUBLINGS.min(self.returns + u32::from(is_with_writers));
@@ -61,11 +56,6 @@ pub(crate) fn note_write() {
 
 pub(crate) fn note_read() {
     let _ = HABIT.try_with(|habit| habit.lock().has_read = true);
-}
-
-/// The connection now carries a follower's stream.
-pub(crate) fn note_follower() {
-    let _ = HABIT.try_with(|habit| habit.lock().has_follower = true);
 }
 
 /// Has the present thread wait for this client's socket, if its connection has moved here. Call it

@@ -6,9 +6,6 @@
 //!
 //! Writes wait for one writer anyway, which would have to wake every such thread after each commit.
 //! So connections that only write gather on as few threads as can carry them.
-//!
-//! A commit costs each follower's stream a system call, and no read should wait for a thousand of
-//! those. So streams have threads of their own, which give way to all others.
 
 mod habit;
 
@@ -26,7 +23,7 @@ use tokio::task::JoinHandle;
 
 pub use self::habit::bring_along;
 use self::habit::{HABIT, Habit, Trend};
-pub(crate) use self::habit::{Socket, note_follower, note_read, note_write};
+pub(crate) use self::habit::{Socket, note_read, note_write};
 use crate::{Vital, prompt};
 
 /// A thread's load is the part of this time for which it was busy.
@@ -36,9 +33,6 @@ const LOAD: (f32, f32) = (0.3, 0.4);
 /// The connections that may leave such a thread before its load is measured again.
 const LEAVERS: u32 = 4;
 const MOST_FOR_WRITERS: usize = 8;
-const FOR_FOLLOWERS: &str = "streams";
-/// Another such thread is started once each has this many. They leave a quarter of the cores free.
-const STREAMS_FOR_THREAD: usize = 32;
 
 pub(crate) struct ClientThreads {
     most: usize,
@@ -50,7 +44,6 @@ pub(crate) struct ClientThreads {
     _bulk_runtime: Runtime,
     /// Each with a token, of which each of its connections holds a clone.
     started: Mutex<Vec<(Runtime, Arc<()>)>>,
-    for_followers: Mutex<Vec<(Runtime, Arc<()>)>>,
     for_writers: Mutex<Vec<WritersThread>>,
 }
 
@@ -67,7 +60,6 @@ struct WritersThread {
 enum Place {
     LeastUsed,
     Writers(usize),
-    Followers,
 }
 
 type Connection = Pin<Box<dyn Future<Output = ()> + Send>>;
@@ -83,18 +75,15 @@ fn start_one(name: &str) -> io::Result<Runtime> {
 
 fn build_one(name: &str) -> io::Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
-    match name {
-        FOR_FOLLOWERS => builder.on_thread_start(give_way),
-        // Only the worker parks. The same pool's other threads do slow work, and stay ordinary.
-        _ => builder.on_thread_park(|| prompt::set(true)),
-    };
+    // Only the worker parks. The same pool's other threads do slow work, and stay ordinary.
+    builder.on_thread_park(|| prompt::set(true));
     builder.thread_stack_size(meshrow_store::budget::STACK_BYTES);
     builder.worker_threads(1).thread_name(name).enable_all().build()
 }
 
 /// Lets each other thread have about three times this one's share of a core that both want. A lower
 /// priority would starve it on a busy machine.
-fn give_way() {
+pub(crate) fn give_way() {
     // Elsewhere the call concerns the whole process.
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(5);
@@ -118,9 +107,8 @@ impl ClientThreads {
         let mut builder = Builder::new_current_thread();
         builder.thread_stack_size(meshrow_store::budget::STACK_BYTES);
         let runtime = builder.thread_name("slow reads").on_thread_start(give_way).build()?;
-        let bulk = runtime.handle().clone();
-        let (for_followers, for_writers) = Default::default();
-        Ok(Self { most, first, bulk, _bulk_runtime: runtime, started, for_followers, for_writers })
+        let (bulk, for_writers) = (runtime.handle().clone(), Mutex::default());
+        Ok(Self { most, first, bulk, _bulk_runtime: runtime, started, for_writers })
     }
 
     /// Serves a connection, on whichever threads suit it.
@@ -164,7 +152,6 @@ impl ClientThreads {
             let better = match habit.lock().review(place != Place::LeastUsed) {
                 Some(Trend::Writes) => self.for_writer(place),
                 Some(Trend::Reads) => Place::LeastUsed,
-                Some(Trend::Follower) => Place::Followers,
                 None => place,
             };
             if better == place { Poll::Pending } else { Poll::Ready(Some(better)) }
@@ -173,32 +160,17 @@ impl ClientThreads {
     }
 
     fn at(&self, place: Place) -> (Handle, Arc<()>) {
-        if place == Place::Followers {
-            let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            let limits = ((cores * 3 / 4).max(1), STREAMS_FOR_THREAD);
-            return self.least_used_of(&self.for_followers, FOR_FOLLOWERS, limits);
-        }
         let for_writers = |at| self.for_writers.lock().get(at).map(WritersThread::handle);
         let thread = if let Place::Writers(at) = place { for_writers(at) } else { None };
         thread.map_or_else(|| self.least_used(), |thread| (thread, Arc::default()))
     }
 
     fn least_used(&self) -> (Handle, Arc<()>) {
-        self.least_used_of(&self.started, "clients", (self.most, 1))
-    }
-
-    /// It starts another thread, up to `most`, once each has its `share` of connections.
-    fn least_used_of(
-        &self,
-        threads: &Mutex<Vec<(Runtime, Arc<()>)>>,
-        name: &str,
-        (most, share): (usize, usize),
-    ) -> (Handle, Arc<()>) {
-        let mut started = threads.lock();
-        let all_busy = started.iter().all(|(_, token)| Arc::strong_count(token) > share);
-        if all_busy && started.len() < most {
+        let mut started = self.started.lock();
+        let all_busy = started.iter().all(|(_, token)| Arc::strong_count(token) > 1);
+        if all_busy && (1..self.most).contains(&started.len()) {
             // Without another thread, the client shares one.
-            started.extend(start_one(name).map(|runtime| (runtime, Arc::default())));
+            started.extend(start_one("clients").map(|runtime| (runtime, Arc::default())));
         }
         let least = started.iter().min_by_key(|(_, token)| Arc::strong_count(token));
         least.map_or_else(

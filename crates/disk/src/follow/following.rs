@@ -430,7 +430,8 @@ impl<'a> Writer<'a> {
         }
         self.inner.shared.stats.lock().snapshots_installed += 1;
         self.begin_epoch(replica)?;
-        if draft.blank.is_some() {
+        // A follower that has yet to answer also moves the rows from the WAL now, while no sync is urgent.
+        if draft.blank.is_some() || !self.may_answer {
             drop(draft);
             self.trim.take().map(JoinHandle::join);
             replica.forget_the_past()?;

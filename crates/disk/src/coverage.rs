@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use meshrow_core::control::Control;
+use meshrow_core::control::{Control, MigrationRows};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::txn::Txn;
@@ -19,13 +19,21 @@ struct Run {
     last: u64,
 }
 
+fn migration_rows(txn: &Txn) -> Option<&MigrationRows> {
+    let Control::Decree { decree, .. } = txn.control()? else { return None };
+    decree.schema_change()?.1
+}
+
+/// All the row changes that a transaction has, also if they go with a schema change.
+pub fn row_changes(txn: &Txn) -> &Bytes {
+    migration_rows(txn).map_or(txn.rows(), |rows| &rows.effects)
+}
+
 impl Coverage {
     /// Notes the log's next transaction. Gives its row changes, with their stamp.
     pub fn note<'a>(&mut self, txn: &'a Txn) -> (HlcTimestamp, &'a Bytes) {
         self.extend(txn.stamp(), txn.id().version);
-        if let Some(Control::Decree { decree, .. }) = txn.control()
-            && let Some((_, Some(rows))) = decree.schema_change()
-        {
+        if let Some(rows) = migration_rows(txn) {
             self.extend(rows.stamp, 1);
             return (rows.stamp, &rows.effects);
         }

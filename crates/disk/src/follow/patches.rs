@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use crate::Error;
+use crate::coverage::row_changes;
 
 /// More log than this takes about as long to read as the tables do.
 const MOST_LOG_BYTES: u64 = 64 << 20;
@@ -81,7 +82,7 @@ impl Past {
                 break;
             }
             let txn = Txn::decode(record.payload).map_err(|it| broken(&it))?;
-            touched.add_if(txn.rows(), &mut admits).map_err(|it| broken(&it))?;
+            touched.add_if(row_changes(&txn), &mut admits).map_err(|it| broken(&it))?;
             at = next;
         }
         if end > self.log.end() {

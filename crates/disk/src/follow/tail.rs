@@ -23,6 +23,7 @@ use rusqlite::Connection;
 use super::moment::Moment;
 use super::patches::Past;
 use super::upstream::{BEAT, Hub};
+use crate::coverage::row_changes;
 use crate::large::Link;
 use crate::threads::shared::Shared;
 use crate::writer::queue::Status;
@@ -239,8 +240,8 @@ impl Reached {
     fn touched_until(&mut self, applied: Position) -> Result<Option<Touched>, Error> {
         let (mut touched, mut bytes) = (Some(Touched::default()), 0);
         self.move_to(applied, |txn| {
-            bytes += txn.rows().len();
-            touched.take_if(|it| bytes > MOST_EFFECT_BYTES || it.add(txn.rows()).is_err());
+            bytes += row_changes(txn).len();
+            touched.take_if(|it| bytes > MOST_EFFECT_BYTES || it.add(row_changes(txn)).is_err());
         })?;
         Ok(touched)
     }

@@ -42,6 +42,37 @@ fn after_a_schema_change_or_a_large_write_it_reads_only_the_table_concerned() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn it_gets_the_rows_that_go_with_a_schema_change_of_another_table() {
+    let site = Site::up(1, 1);
+    let member = site.at("n0");
+    site.await_followers(&fill(&member, 100));
+    let url = site.node("n0").unwrap().pg;
+    let (client, connection) = tokio_postgres::connect(&url, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    let both = "BEGIN; CREATE TABLE z (k int PRIMARY KEY); DELETE FROM items WHERE id > 3; COMMIT";
+    client.batch_execute(both).await.unwrap();
+    site.assert_equal(&member.write("INSERT INTO z VALUES (1)").token(), "n0", &["f0"]);
+    assert_eq!(site.at("f0").count(), 3);
+}
+
+#[test]
+fn a_cancelled_stream_is_asked_for_again() {
+    let site = Site::up(1, 1);
+    let member = site.at("n0");
+    let stream = || member.get("/v1/activity").ok()["activity"][0].take();
+    let mut id = serde_json::Value::Null;
+    eventually("it is cancelled", || {
+        id = stream()["id"].take();
+        member.post(&format!("/v1/activity/{id}/cancel"), "").status == 200
+    });
+    eventually("there is another", || {
+        let stream = stream();
+        stream["kind"] == "follower" && stream["id"] != id
+    });
+    site.assert_equal(&fill(&member, 100), "n0", &["f0"]);
+}
+
 #[test]
 fn after_a_clean_stop_it_goes_on_where_it_was_unless_it_was_paused_since() {
     let site = Site::up(1, 1);

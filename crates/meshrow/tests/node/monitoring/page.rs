@@ -72,7 +72,12 @@ impl Browser {
     pub fn shows(&mut self, state: &str, words: &[&str]) -> String {
         let mut text = String::new();
         eventually(&format!("the page shows {words:?}"), || {
-            text = self.run("document.body.innerText").as_str().unwrap_or_default().into();
+            let now = self.run("document.body.innerText").as_str().unwrap_or_default().into();
+            let before = std::mem::replace(&mut text, now);
+            if before != text {
+                // Shown only if the test fails.
+                println!("{}", text.lines().take(16).collect::<String>());
+            }
             words.iter().all(|it| text.contains(it))
         });
         for width in [1280, 360] {

@@ -12,12 +12,13 @@ use super::page::Browser;
 use crate::harness::{BINARY, Http, TestFleet, eventually, numbers};
 use crate::verdict::Hung;
 
-/// The rows of [`write_much`] take over ten minutes to cross such a link.
-pub const THIN_MBIT: f64 = 0.1;
+/// The rows of [`write_much`] take five minutes to cross such a link. On a much thinner one, peers take
+/// each other for down.
+pub const THIN_MBIT: f64 = 1.;
 
 pub fn write_much(node: &Http) -> String {
     let insert = "INSERT INTO items SELECT i, randomblob(1000) FROM n";
-    node.write(&format!("{} {insert}", numbers(10_000))).token()
+    node.write(&format!("{} {insert}", numbers(40_000))).token()
 }
 
 fn fleet_of_format_6(nodes: usize, regions: usize) -> TestFleet {
@@ -182,7 +183,7 @@ fn a_link_that_cannot_carry_many_small_writes_is_named_as_the_cause() {
     let fleet = fleet_of_format_6(2, 2);
     set_wan(&fleet, THIN_MBIT);
     eventually("the link is blamed", || {
-        fleet.n(0).write("INSERT INTO items VALUES (random(), randomblob(5000))").ok();
+        fleet.n(0).write("INSERT INTO items VALUES (random(), randomblob(15000))").ok();
         peer(&fleet.n(0), "n1")["trouble"]["behind"]["cause"] == "link"
     });
 }

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use serde::Serialize;
 use serde_json::{Value, json};
+use tempfile::TempDir;
 use tokio::process::Command;
 
 use super::Targets;
@@ -18,6 +19,8 @@ use crate::launch::scratch;
 const AGAINST_POSTGRES: &str = include_str!("../../../../crates/pg/bench/writes.sh");
 /// The most tries of a search, in the full form and the short one.
 const TRIES: [usize; 2] = [6, 2];
+
+const MEMORY: &str = "/dev/shm";
 
 /// A run's figures, which are `null` if it was left out, and what to know in reading them.
 #[derive(Default)]
@@ -67,18 +70,17 @@ impl Runner<'_> {
             (Some(Need::Postgres), ..) => self.against_postgres(&flags).await,
             (Some(Need::SlowDisk), _, None) => Ok(Outcome::none("it needs --slow-disk")),
             (Some(Need::SlowDisk), _, Some(disk)) => {
-                let (fleet, data) =
-                    (scratch()?, tempfile::tempdir_in(disk).context("--slow-disk")?);
-                std::os::unix::fs::symlink(data.path(), fleet.path().join("n0"))?;
-                flags.push(format!("--dir={}", fleet.path().display()));
-                self.bench(recipe, &flags).await
+                let data = tempfile::tempdir_in(disk).context("--slow-disk")?;
+                let fleet = SplitFleet::new(data, scratch()?)?;
+                flags.push(fleet.flag());
+                self.bench(recipe, &flags, false).await
             }
-            (None, Some(rate), _) => self.search(recipe, &flags, rate).await,
-            (None, None, _) => self.bench(recipe, &flags).await,
+            (None, Some(rate), _) => self.search(recipe, flags, rate).await,
+            (None, None, _) => self.bench(recipe, &flags, false).await,
         }
     }
 
-    async fn bench(&self, recipe: &Recipe, flags: &[String]) -> Result<Outcome> {
+    async fn bench(&self, recipe: &Recipe, flags: &[String], is_loaded: bool) -> Result<Outcome> {
         let nodes = recipe.nodes_on(self.cores);
         let (mut args, mut notes) = (flags.to_vec(), Vec::from_iter(recipe.smaller.clone()));
         let regions = recipe.regions.min(nodes);
@@ -102,6 +104,9 @@ impl Runner<'_> {
         args.extend(recipe.keep.then(|| format!("--keep={}", self.keep.display())));
         args.extend(self.targets.binary.iter().map(|it| format!("--binary={}", it.display())));
         args.extend(self.targets.flags.iter().cloned());
+        if is_loaded {
+            args = without_load(&args);
+        }
         eprintln!("\n$ meshrow bench {}", args.join(" "));
 
         let output =
@@ -136,7 +141,11 @@ impl Runner<'_> {
         Ok(Outcome { figures, notes })
     }
 
-    async fn search(&self, recipe: &Recipe, flags: &[String], first: f64) -> Result<Outcome> {
+    async fn search(&self, recipe: &Recipe, mut flags: Vec<String>, first: f64) -> Result<Outcome> {
+        // Real nodes have a disk each. Here one disk would have to take every node's writes.
+        let rest = tempfile::Builder::new().prefix("meshrow-bench-").tempdir_in(MEMORY);
+        let fleet = SplitFleet::new(scratch()?, rest.context(MEMORY)?)?;
+        flags.push(fleet.flag());
         let mut search = Search::from(self.targets.at.unwrap_or(first));
         let (mut tries, mut notes) = (Vec::new(), Vec::new());
         // Even the short form goes on until some rate has passed.
@@ -146,7 +155,8 @@ impl Runner<'_> {
         };
         while !search.is_over() && tries.len() < most(&search) {
             let rate = search.next;
-            let tried = self.bench(recipe, &[flags, &[format!("--rate={rate}")]].concat()).await?;
+            let given = [&flags[..], &[format!("--rate={rate}")]].concat();
+            let tried = self.bench(recipe, &given, !tries.is_empty()).await?;
             let lag_ms = pick(&tried.figures, "lag/ms/p99").context("the run measured no lag")?;
             search.record(
                 lag_ms,
@@ -200,6 +210,31 @@ impl Runner<'_> {
             notes: Vec::new(),
         })
     }
+}
+
+/// A fleet's directory, whose first node has its data elsewhere.
+struct SplitFleet {
+    rest: TempDir,
+    _first: TempDir,
+}
+
+impl SplitFleet {
+    fn new(first: TempDir, rest: TempDir) -> Result<Self> {
+        std::os::unix::fs::symlink(first.path(), rest.path().join("n0"))?;
+        Ok(Self { rest, _first: first })
+    }
+
+    fn flag(&self) -> String {
+        format!("--dir={}", self.rest.path().display())
+    }
+}
+
+/// The same flags, for a fleet that has its data already.
+fn without_load(flags: &[String]) -> Vec<String> {
+    let is_of_load = |flag: &str| matches!(flag.split('=').next(), Some("--rows" | "--shape"));
+    let each = flags.chunk_by(|_, next| !next.starts_with("--"));
+    let kept = each.filter(|flag| !is_of_load(&flag[0])).flatten().cloned();
+    ["--skip-load".to_owned()].into_iter().chain(kept).collect()
 }
 
 /// Takes standard output, and lets progress through. Dropping the future asks the command to end,

@@ -20,7 +20,7 @@ pub mod pager;
 pub use durable::drain::{Lease, ReadKind};
 pub use durable::{
     Admission, Blanked, Companions, DirectInstall, Durability, Exposure, PageScan, PageSnapshot,
-    Pages, Publication, Rescued, ShownPages, Usage, consolidate, disconnect_orphans,
+    Pages, Publication, Rescued, ShownCommit, ShownPages, Usage, consolidate, disconnect_orphans,
     disconnect_readers, has_lost_name, is_hidden, repair, replace_spare_pages, rescue, unseal,
 };
 pub use error::{Error, MAX_ROW_BYTES, Result, unknown_time};

@@ -18,9 +18,14 @@ pub trait Pages {
     /// A hint that the page will soon be peeked at.
     fn expect(&self, _page: u32) {}
 
-    /// None of them may be older than its page's last change.
+    /// None that it [trusts](Self::trusts_signpost) may be older than its page's last change.
     fn signposts(&self) -> Option<&Signposts> {
         None
+    }
+
+    #[inline]
+    fn trusts_signpost(&self, _page: u32) -> bool {
+        true
     }
 
     /// The same, if it is worth adding one for this page.

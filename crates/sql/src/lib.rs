@@ -14,8 +14,8 @@ pub mod workspace;
 
 use meshrow_budget::{Spool, budget};
 use meshrow_file::{
-    Error, Exposure, MAX_ROW_BYTES, Result, ShownPages, durable, error, file, forks, integrity,
-    pager, repair,
+    Error, Exposure, MAX_ROW_BYTES, Result, ShownCommit, ShownPages, durable, error, file, forks,
+    integrity, pager, repair,
 };
 use meshrow_tables::{View, bound, owned, rows};
 pub use read::by_key::{Connected, KeyedTable};

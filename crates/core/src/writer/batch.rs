@@ -28,6 +28,10 @@ pub trait Storage {
     fn apply(&mut self, txn: &Txn) -> Result<bool, Self::Error>;
     /// Like `apply`, for the rows of several transactions: all of them, or none.
     fn apply_together(&mut self, txns: &[Txn]) -> Result<bool, Self::Error>;
+    /// How many threads share that work, unless it has no helpers.
+    fn lanes(&self) -> usize {
+        0
+    }
     /// Undoes the last `count` of the transactions that were applied together.
     fn retract(&mut self, count: usize) -> Result<(), Self::Error>;
     /// Adds a transaction that was applied to the log and to the fleet state.
@@ -168,10 +172,10 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
         return finish_large(storage, batch, job);
     }
     storage.begin()?;
-    let mut since = storage.now();
+    let (mut since, lanes) = (storage.now(), storage.lanes());
     let (mut deadline, patience, mut next) = storage.schedule(|schedule| {
         let deadline = schedule.deadline(since);
-        let job = schedule.next(true).map(|job| schedule.widen(job, since, deadline));
+        let job = schedule.next(true).map(|job| schedule.widen(job, (since, deadline), lanes));
         (deadline, schedule.patience(), job)
     });
     while let Some(job) = next {
@@ -214,7 +218,7 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
             small.into_iter().for_each(|origin| schedule.large.note_small(origin, now));
             schedule.charge(now, is_client, cost);
             let job = if now < deadline { schedule.next(long_too) } else { None };
-            job.map(|job| schedule.widen(job, now, deadline))
+            job.map(|job| schedule.widen(job, (now, deadline), lanes))
         });
         since = now;
     }

@@ -162,12 +162,6 @@ impl<W: Write> Clients<W> {
         self.running = Some((write.kind(), Claim::Allowance));
     }
 
-    /// The same for one that has been popped before.
-    pub fn note_again(&mut self, write: &W, now: Duration) {
-        let is_heavy = self.kinds.get(&write.kind()).is_some_and(|it| it.paid_at > now + LEAD);
-        self.running = Some((write.kind(), if is_heavy { Claim::Spare } else { Claim::Allowance }));
-    }
-
     /// Counts the cost of the write that was running. `share` is the part of the writer's time that the pace
     /// leaves to clients.
     pub fn charge(&mut self, now: Duration, cost: Duration, share: f64) {

@@ -43,9 +43,6 @@ pub struct Schedule<W> {
     clients: Clients<W>,
     /// Writes that go before every other job.
     first: VecDeque<W>,
-    /// See [`push_again`](Self::push_again), and whether they are running.
-    again: VecDeque<W>,
-    are_again_due: bool,
     /// Writes that wait for [`release`](Self::release).
     held: Vec<W>,
     write_bytes: usize,
@@ -74,8 +71,6 @@ impl<W> Default for Schedule<W> {
         Self {
             clients: Clients::default(),
             first: VecDeque::new(),
-            again: VecDeque::new(),
-            are_again_due: false,
             held: Vec::new(),
             write_bytes: 0,
             replication: VecDeque::new(),
@@ -99,7 +94,7 @@ impl<W: Write> Schedule<W> {
     }
 
     fn writes(&self) -> usize {
-        self.clients.len() + self.first.len() + self.again.len()
+        self.clients.len() + self.first.len()
     }
 
     /// Whether a job waits that anyone would miss. Reports and seals only let tombstones go sooner.
@@ -155,16 +150,6 @@ impl<W: Write> Schedule<W> {
         self.first.push_back(write);
     }
 
-    /// The same for a write that is cheaper together with others like it. They all go first once the batch has no
-    /// other job, or else in the next.
-    pub fn push_again(&mut self, write: W) {
-        self.again.push_back(write);
-    }
-
-    fn has_again(&self) -> bool {
-        !self.again.is_empty() && self.reserving.is_none()
-    }
-
     pub fn has_first(&self) -> bool {
         !self.first.is_empty()
     }
@@ -192,12 +177,7 @@ impl<W: Write> Schedule<W> {
     /// Removes all writes, so that they can be refused.
     pub fn take_writes(&mut self) -> Vec<W> {
         self.write_bytes = 0;
-        self.first
-            .drain(..)
-            .chain(self.again.drain(..))
-            .chain(self.held.drain(..))
-            .chain(self.clients.drain())
-            .collect()
+        self.first.drain(..).chain(self.held.drain(..)).chain(self.clients.drain()).collect()
     }
 
     /// Takes the engine's word on how far the fleet is behind this node's writes.
@@ -211,7 +191,6 @@ impl<W: Write> Schedule<W> {
         self.advance(now);
         let may_run = |(claim, _)| claim != Claim::Spare || self.pace.allows_more();
         !self.first.is_empty()
-            || self.has_again()
             || !self.replication.is_empty()
             || self.large.is_prepared()
             || self.next_client().is_some_and(may_run)
@@ -251,7 +230,6 @@ impl<W: Write> Schedule<W> {
 
     /// A batch has taken its last job.
     pub(super) fn on_filled(&mut self) {
-        self.are_again_due = !self.again.is_empty();
         let is_behind = self.has_next(self.now);
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(self.now));
     }
@@ -272,12 +250,6 @@ impl<W: Write> Schedule<W> {
             self.clients.note_running(&write);
             return Some(Job::Write(write));
         }
-        if self.are_again_due && self.has_again() {
-            let write = self.again.pop_front()?;
-            self.are_again_due = !self.again.is_empty();
-            self.clients.note_again(&write, self.now);
-            return Some(Job::Write(write));
-        }
         let next = self.next_client();
         if self.is_clients_turn(next.map(|(claim, _)| claim)) {
             let write = self.clients.pop(next?)?;
@@ -285,10 +257,7 @@ impl<W: Write> Schedule<W> {
             return Some(Job::Write(write));
         }
         let is_wanted = |job: &mut Replication| long_too || !job.is_long();
-        let Some(job) = self.replication.pop_front_if(is_wanted) else {
-            self.are_again_due = self.has_again();
-            return if self.are_again_due { self.next(long_too) } else { None };
-        };
+        let job = self.replication.pop_front_if(is_wanted)?;
         self.large.on_taken(1);
         Some(Job::Replication(job))
     }
@@ -311,18 +280,27 @@ impl<W: Write> Schedule<W> {
 
     /// Joins a peer's row changes with those that follow it, as far as there is time before
     /// `deadline`, and within the patience of a waiting write.
-    pub(super) fn widen(&mut self, job: Job<W>, now: Duration, deadline: Duration) -> Job<W> {
+    pub(super) fn widen(
+        &mut self,
+        job: Job<W>,
+        (now, deadline): (Duration, Duration),
+        lanes: usize,
+    ) -> Job<W> {
         let first = match job {
             Job::Replication(first) if self.large.most_companions() > 0 => first,
             job => return job,
         };
         let patience = if self.clients.len() > 0 { self.patience() } else { LONGEST_TOGETHER };
         let time = deadline.saturating_sub(now).min(patience).min(LONGEST_TOGETHER);
-        let most = (time * BYTES_PER_MILLI).as_millis() as usize;
+        // Lanes gain only on long lots, and a part of the work stays the writer's. But a transaction that is long
+        // by itself may be large, and must be judged alone.
+        let longest = (time * BYTES_PER_MILLI).as_millis() as usize;
+        let most = longest * ((lanes + 3) / 2);
         let mut room = most;
         let mut fits = |job: &Replication| match job {
             Replication::Apply(txn) if txn.control().is_none() => {
-                room.checked_sub(weight(txn.rows())).map(|left| room = left).is_some()
+                let weight = Some(weight(txn.rows())).filter(|it| *it <= longest);
+                weight.and_then(|it| room.checked_sub(it)).map(|left| room = left).is_some()
             }
             _ => false,
         };

@@ -43,8 +43,6 @@ enum Done {
     Written(Written, Option<Txn>),
     /// It must wait, and is [kept](crate::writer::queue::Queue::keep) in this form.
     Later(Work),
-    /// Its evaluation did not hold.
-    Again(Work),
 }
 
 pub struct Batch<'a> {
@@ -175,16 +173,16 @@ impl Storage for Batch<'_> {
                 work.is_taken().inspect(|it| it.store(false, SeqCst));
                 self.shared.queue.lock().keep(Write { work, terms, reply, ..write });
             }
-            Ok(Done::Again(work)) => {
-                work.is_taken().inspect(|it| it.store(false, SeqCst));
-                self.shared.queue.lock().run_again(Write { work, terms, reply, ..write });
-            }
             Err(error) => {
                 replies.push((reply, Err(ApiError::new(Code::Internal, &error))));
                 return Err(error);
             }
         }
         Ok(None)
+    }
+
+    fn lanes(&self) -> usize {
+        self.replica.db.lanes()
     }
 
     fn finish_writes(&mut self) -> Result<bool, Error> {
@@ -420,21 +418,14 @@ impl<'a> Batch<'a> {
                 let limits = Limits { run_time, turn: Some(aside::TURN.get()), ..limits };
                 let may_wait = self.room.is_ample();
                 let run = |db: &mut Database| {
-                    if let Some(evaluation) = evaluation {
-                        let taken = db.take_evaluation(&request, *evaluation, stamp, may_wait)?;
-                        self.evaluated.0 += 1;
-                        self.evaluated.1 += u64::from(taken.is_none());
-                        // To run it now would cut short the rows that are merged together.
-                        if taken.is_some() || db.has_waiting() {
-                            return Ok(taken);
-                        }
-                    }
-                    db.run_request(&request, stamp, &limits).map(Some)
+                    let (has_one, held) = (u64::from(evaluation.is_some()), db.count_evaluated());
+                    let given = (&*request, evaluation.map(|it| *it));
+                    let ran = db.run_evaluated(given, stamp, &limits, may_wait);
+                    self.evaluated.0 += has_one;
+                    self.evaluated.1 += has_one - (db.count_evaluated() - held);
+                    ran
                 };
-                let Some(ran) = run_own(self.room, db, run).transpose() else {
-                    return Ok(Done::Again(Work::Client(request, timeout)));
-                };
-                match ran {
+                match run_own(self.room, db, run) {
                     Err(meshrow_store::Error::Slow) => {
                         self.publisher.await_shown()?;
                         return Ok(self.set_aside(
@@ -545,8 +536,7 @@ impl<'a> Batch<'a> {
             forked.filter(|_| fits).and_then(|it| it.level(self.shared, self.replica, stamp));
         let db = &mut self.replica.db;
         let Some(forked) = forked else {
-            let adopted = run_own(self.room, db, |db| db.adopt_local(local, stamp).map(Some));
-            return adopted.map(Option::unwrap_or_default);
+            return run_own(self.room, db, |db| db.adopt_local(local, stamp));
         };
         db.admit_forked(&local, stamp)?;
         db.rollback()?;
@@ -603,10 +593,9 @@ impl<'a> Batch<'a> {
 fn run_own(
     room: &mut Room,
     db: &mut Database,
-    work: impl FnOnce(&mut Database) -> meshrow_store::Result<Option<Local>>,
-) -> meshrow_store::Result<Option<Local>> {
-    let (mut bytes, log_bytes) =
-        (0, |it: &Option<Local>| it.as_ref().map_or(0, |it| it.rows.len()));
+    work: impl FnOnce(&mut Database) -> meshrow_store::Result<Local>,
+) -> meshrow_store::Result<Local> {
+    let (mut bytes, log_bytes) = (0, |it: &Local| it.rows.len());
     let work = |db: &mut Database| work(db).inspect(|local| bytes = log_bytes(local));
     room.fit(db, log_bytes, work)?.ok_or_else(|| {
         let error =

@@ -181,14 +181,6 @@ impl Queue {
         }
     }
 
-    /// Keeps a write whose evaluation did not hold.
-    pub fn run_again(&mut self, write: Write) {
-        match self.status {
-            Status::Running(_) => self.schedule.push_again(write),
-            _ => _ = write.reply.send(Err(self.refusal())),
-        }
-    }
-
     /// If a slow write is over, makes it the next job, and the oldest other slow one the job after.
     pub fn look_at_aside(&mut self) {
         if self.schedule.has_first() {

@@ -80,7 +80,7 @@ pub use self::remnants::Blanked;
 pub use self::repair::{PageScan, consolidate, is_hidden, repair, unseal};
 pub use self::repair::{Purpose, Repaired, lock_and_repair};
 pub use self::rescue::{Rescued, rescue};
-pub use self::shown::ShownPages;
+pub use self::shown::{ShownCommit, ShownPages};
 pub use self::spare_pages::replace_spare_pages;
 pub(crate) use self::state::ask_for;
 pub(crate) use self::still::Stills;

@@ -119,6 +119,10 @@ impl Signposts {
         }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn clear(&mut self) {
         *self = Self::default();
     }
@@ -136,7 +140,7 @@ impl Signposts {
 /// A page's signpost, which starts on its way into the processor's cache.
 #[inline(always)]
 pub(super) fn signpost(pages: &impl Pages, page: u32) -> Option<&[u8]> {
-    pages.signposts()?.get(page).inspect(|it| prefetch(it))
+    pages.signposts()?.get(page).inspect(|it| prefetch(it)).filter(|_| pages.trusts_signpost(page))
 }
 
 /// `key` is as [`put_sort_key`] wrote it.

@@ -121,6 +121,33 @@ pub fn put_row<'a>(
     put_varint(out, 0);
 }
 
+/// The table and the cells of a row that [`put_row`] has written at the start of these bytes.
+#[inline]
+pub(crate) fn cells_of(mut row: &[u8]) -> (u64, impl Iterator<Item = (ColumnId, ValueRef<'_>)>) {
+    let table = take_varint(&mut row).expect("it was put");
+    (table, std::iter::from_fn(move || take_cell(&mut row).expect("it was put")))
+}
+
+/// Gives `Some(None)` at the end of the row.
+#[inline]
+fn take_cell<'a>(input: &mut &'a [u8]) -> Option<Option<(ColumnId, ValueRef<'a>)>> {
+    let Some(column) = take_varint(input)?.checked_sub(1) else { return Some(None) };
+    let head = take_varint(input)?;
+    let bytes = input.split_off(..usize::try_from(head >> 2).ok()?)?;
+    let value = match head & 3 {
+        _ if head == NULL => ValueRef::Null,
+        NUMBER => {
+            let mut word = [0; 8];
+            word.get_mut(..bytes.len())?.copy_from_slice(bytes);
+            ValueRef::Integer(i64::from_le_bytes(word))
+        }
+        REAL => ValueRef::Real(f64::from_le_bytes(bytes.try_into().ok()?)),
+        TEXT => ValueRef::Text(bytes),
+        _ => ValueRef::Blob(bytes),
+    };
+    Some(Some((column.try_into().ok()?, value)))
+}
+
 /// What one update or delete replaced.
 #[derive(Debug)]
 pub struct OldRow<'a> {
@@ -144,21 +171,8 @@ impl<'a> OldRows<'a> {
     fn read(&mut self) -> Option<OldRow<'a>> {
         let (offset, mut input) = (self.len - self.rest.len(), std::mem::take(&mut self.rest));
         let (table, mut cells) = (take_varint(&mut input)?.try_into().ok()?, Vec::new());
-        while let Some(column) = take_varint(&mut input)?.checked_sub(1) {
-            let head = take_varint(&mut input)?;
-            let bytes = input.split_off(..usize::try_from(head >> 2).ok()?)?;
-            let value = match head & 3 {
-                _ if head == NULL => ValueRef::Null,
-                NUMBER => {
-                    let mut word = [0; 8];
-                    word.get_mut(..bytes.len())?.copy_from_slice(bytes);
-                    ValueRef::Integer(i64::from_le_bytes(word))
-                }
-                REAL => ValueRef::Real(f64::from_le_bytes(bytes.try_into().ok()?)),
-                TEXT => ValueRef::Text(bytes),
-                _ => ValueRef::Blob(bytes),
-            };
-            cells.push((column.try_into().ok()?, value));
+        while let Some(cell) = take_cell(&mut input)? {
+            cells.push(cell);
         }
         self.rest = input;
         Some(OldRow { offset, table, cells })

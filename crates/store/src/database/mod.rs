@@ -426,8 +426,9 @@ impl Database {
             self.widen_cache(rows.len())?;
         }
         self.replica.set_checked(local.is_unchecked);
-        let tables = if wait { Tables::ChangeLater } else { Tables::Change(&self.conn) };
-        let mut record = || self.replica.record(tables, view.as_mut(), stamp, rows, &self.dir);
+        let lives = &mut self.lender.waiting.lives;
+        let tables = if wait { Tables::ChangeLater(lives) } else { Tables::Change(&self.conn) };
+        let record = || self.replica.record(tables, view.as_mut(), stamp, rows, &self.dir);
         let is_long = !wait && local.row_count >= MANY_ROWS.get() as u64;
         let recorded = if is_long { self.direct.in_bulk(None, record) } else { record() };
         self.replica.set_checked(false);

@@ -26,6 +26,10 @@ impl Database {
         self.replica.lanes = Lanes::new(count);
     }
 
+    pub fn lanes(&self) -> usize {
+        self.replica.lanes.count()
+    }
+
     /// Merges a peer's transaction, and gives the number of its row changes.
     ///
     /// Transactions may come in any order. One may come again, unless it is at or below a point

@@ -78,9 +78,7 @@ fn take(
     stamp: HlcTimestamp,
     may_wait: bool,
 ) -> Result<Local> {
-    let taken =
-        evaluation.map(|it| db.take_evaluation(request, it, stamp, may_wait)).transpose()?;
-    taken.flatten().map_or_else(|| db.run_request(request, stamp, &Limits::default()), Ok)
+    db.run_evaluated((request, evaluation), stamp, &Limits::default(), may_wait)
 }
 
 /// A node that takes evaluations, a twin that runs all through SQL in the same order, and plain SQLite.
@@ -246,6 +244,53 @@ fn evaluations_give_what_plain_sqlite_does_in_the_order_in_which_they_are_taken(
     );
 }
 
+/// In a long batch most evaluations fail, and each second run meets rows that wait, or have come or gone.
+#[test]
+fn second_runs_see_the_rows_that_wait_and_leave_the_versions_that_sql_does() {
+    let mut waited = 0;
+    for seed in seeds(0..12) {
+        let (mut rng, is_tame) = (Rng::with_seed(seed), seed % 4 > 0);
+        let mut world = World::new(&if is_tame { TAME.into() } else { schema(&mut rng) });
+        world.node.db.set_lanes([0, 1, 7][seed as usize % 3]);
+        for _ in 0..40 {
+            // Few shapes make long chains of changes to one cell.
+            let shapes =
+                Vec::from_iter((0..rng.usize(1..40)).map(|_| match is_tame || rng.bool() {
+                    true => tame(&mut rng),
+                    false => statement(&mut rng),
+                }));
+            for _ in 0..rng.usize(1..150) {
+                let draw = |_| shapes[rng.usize(..shapes.len())].clone();
+                let given = Vec::from_iter((0..1 + seed % 5 % 3).map(draw));
+                let request = Request::Statements(given.clone().into());
+                let evaluation = world.evaluators.evaluate(&request, &Limits::default());
+                let (held, had) = (world.node.db.count_evaluated(), world.node.db.has_waiting());
+                match rng.u8(..40) {
+                    0 => world.write_on_peer(&given),
+                    1..4 => world.write(given, None, true),
+                    _ => world.write(given, evaluation, true),
+                }
+                let db = &world.node.db;
+                waited += u64::from(had && db.has_waiting() && db.count_evaluated() == held);
+            }
+            world.end(true);
+            world.show_until(rng.usize(..2));
+            world.begin();
+            for table in world.twin.db.catalog().clone().tables.iter().filter(|_| is_tame) {
+                for key in (0..9).filter(|_| table.name != "other") {
+                    let key = [key / 3, key % 3].map(meshrow_core::rows::Value::Integer);
+                    let [found, expected] = [&mut world.node, &mut world.twin]
+                        .map(|it| it.db.inspect(table.id, &key).unwrap());
+                    assert_eq!(found, expected, "{} {key:?}", table.name);
+                }
+            }
+        }
+        world.end(true);
+        world.show_until(0);
+    }
+    assert!(waited > 1000, "{waited}");
+}
+
 /// A node that has learnt to run these by key, and lends them.
 fn lender(ddl: &str, statements: &[Statement]) -> (Node, Evaluators) {
     let ([mut node], evaluators) = (fleet(ddl), Evaluators::default());
@@ -340,6 +385,37 @@ fn no_evaluation_outlasts_a_forks_pages_or_another_spelling_of_its_key() {
         let found = run(&mut node, evaluation, 5);
         assert!(found != first && found == run(&mut node, None, 6), "{sql}: {found:?}");
     }
+}
+
+/// Long keys make a deep tree. Nothing runs between an evaluation and its turn, so each must hold.
+#[test]
+fn evaluations_find_their_rows_while_inner_pages_split_and_join() {
+    let of = |sql: &str, k: u32| Statement::new(sql, [format!("{k:04}{}", "x".repeat(200)).into()]);
+    let [insert, delete] = ["INSERT INTO t VALUES (?, 0)", "DELETE FROM t WHERE k = ?"];
+    let ddl = "CREATE TABLE t (k TEXT PRIMARY KEY, a INT)";
+    let (mut node, evaluators) = lender(ddl, &[of(insert, 0), of(delete, 0)]);
+    let (mut rng, mut has, mut time) = (Rng::with_seed(1), [false; 2000], 1);
+    for round in 0..600 {
+        let (start, fills) = (rng.u32(..1950), rng.u32(..600) > round);
+        let keys = (start..start + rng.u32(1..50)).chain([rng.u32(..2000)]);
+        let mut given = Vec::new();
+        for k in keys {
+            if std::mem::replace(&mut has[k as usize], fills) != fills {
+                given.push(of(if fills { insert } else { delete }, k));
+            }
+        }
+        if given.is_empty() {
+            continue;
+        }
+        let request = Request::Statements(given.into());
+        let evaluation = Some(evaluators.evaluate(&request, &Limits::default()).unwrap());
+        time += 1;
+        let stamp = node.stamp(time);
+        let local = node.batch(|db| take(db, &request, evaluation, stamp, true)).unwrap();
+        assert!(local.results.iter().all(|it| it.rows_affected == 1), "round {round}");
+    }
+    assert_eq!(node.db.count_evaluated(), time - 1);
+    assert_eq!(node.rows("t").len(), has.iter().filter(|it| **it).count());
 }
 
 /// Checkpoints and new commits overtake the threads' reads. Each transfer keeps the sum.

@@ -138,7 +138,8 @@ fn readers_see_whole_commits_while_another_thread_shows_them_and_the_wal_starts_
             scope.spawn(move || {
                 let (mut editor, mut last) = (Editor::default(), (0, 0));
                 while !is_done.load(SeqCst) {
-                    let commit = pages.renew().unwrap();
+                    let mut pages = pages.latest().unwrap();
+                    let commit = pages.number();
                     let mut get =
                         |key| match editor.get(&mut pages, &table, [ValueRef::Integer(key)]) {
                             Ok(Found::Row(row)) => row.get(1)?.as_i64().ok(),
@@ -176,7 +177,8 @@ fn shown_pages_end_with_their_file() {
     let [mut node] = fleet(T);
     let (mut pages, next) = (node.db.shown_pages().unwrap(), node.db.next_commit());
     node.write(1, &["INSERT INTO t VALUES (1, 1, 1)"]);
-    assert_eq!(pages.renew(), Some(next));
+    let mut shown = pages.latest().unwrap();
+    assert_eq!(shown.number(), next);
     node.reopen();
-    assert!(meshrow_pages::Pages::read(&mut pages, 2).is_err() && pages.renew().is_none());
+    assert!(meshrow_pages::Pages::read(&mut shown, 2).is_err() && pages.latest().is_none());
 }

@@ -17,15 +17,19 @@ use meshrow_values::clock;
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
-use super::footprint::Use;
+use super::footprint::Trace;
 use super::source::{Shown, Source};
 use super::{Calculator, Plans, Rules, Workbench};
 use crate::sql::sandbox::Sandbox;
 use crate::{Limits, Local, Request, Schema, ShownPages, file};
 
 /// The thread serves other clients too, so it takes no longer request, and no more row changes.
-const MAX_REQUEST_BYTES: usize = 64 << 10;
+pub const MAX_TRACED_BYTES: usize = 64 << 10;
 const MAX_ROWS: u64 = 256;
+
+pub fn traced_limits(limits: &Limits) -> Limits {
+    Limits { rows: MAX_ROWS.min(limits.rows), ..*limits }
+}
 
 /// What a transaction would do, had it run just after one commit.
 #[derive(Debug)]
@@ -34,11 +38,7 @@ pub struct Evaluation {
     /// See [`Terrain::edition`].
     pub edition: u64,
     pub commit: u32,
-    pub uses: Vec<Use>,
-    /// What each of its updates leaves, in the form of [old rows](crate::OldRows).
-    pub after: Vec<u8>,
-    /// It inserts or deletes no row that it also changes otherwise.
-    pub is_simple: bool,
+    pub trace: Trace,
 }
 
 impl Evaluation {
@@ -47,7 +47,8 @@ impl Evaluation {
         let rows = self.local.results.iter().flat_map(|it| it.rows.iter().flatten().flatten());
         let returned: usize = rows.map(Value::size).sum();
         let before = self.local.before.as_ref().map_or(0, |it| it.len());
-        self.local.rows.len() + before + self.after.len() + returned + size_of_val(&self.uses[..])
+        let Trace { uses, left, seen } = &self.trace;
+        self.local.rows.len() + before + returned + size_of_val(&uses[..]) + left.len() + seen.len()
     }
 }
 
@@ -89,7 +90,6 @@ struct Evaluator {
     pages: ShownPages,
     editor: Editor,
     bench: Workbench,
-    changed: Vec<(u64, bool)>,
     // It holds statements, so it is dropped before their connection.
     sandbox: Sandbox,
     conn: Connection,
@@ -122,13 +122,13 @@ impl Evaluator {
     fn new(terrain: Arc<Terrain>) -> Option<Self> {
         let mut conn = file::open_in_memory().ok()?;
         let (sandbox, pages) = (Sandbox::install(&mut conn, true).ok()?, terrain.pages.clone());
-        let (dir, (editor, bench, changed)) = (Arc::from(&*terrain.dir), Default::default());
-        Some(Self { terrain, dir, pages, editor, bench, changed, sandbox, conn })
+        let (dir, (editor, bench)) = (Arc::from(&*terrain.dir), Default::default());
+        Some(Self { terrain, dir, pages, editor, bench, sandbox, conn })
     }
 
     fn evaluate(&mut self, request: &Request, limits: &Limits) -> Option<Evaluation> {
         let Terrain { edition, schema, plans, tables, .. } = &*self.terrain;
-        let planned = plans.plan(request, schema, MAX_REQUEST_BYTES, &mut Vec::new())?;
+        let planned = plans.plan(request, schema, MAX_TRACED_BYTES, &mut Vec::new())?;
         // A lease must still be held at the writer's turn.
         planned.iter().all(|it| it.plan.table.leasing.is_none()).then_some(())?;
         for id in planned.iter().map(|it| it.plan.table.id) {
@@ -137,34 +137,21 @@ impl Evaluator {
                 place.insert(Rules::of(catalog, catalog.table_by_id(id)?)?);
             }
         }
-        let (commit, readings) = (self.pages.renew()?, clock::readings());
-        let mut uses = Vec::with_capacity(4 * planned.len());
-        let mut after = Vec::with_capacity(64 * planned.len());
-        self.changed.clear();
-        let source = Source::Shown(Shown {
-            tables,
-            pages: &mut self.pages,
-            editor: &mut self.editor,
-            uses: &mut uses,
-            after: &mut after,
-            changed: &mut self.changed,
-        });
+        let (pages, editor) = (self.pages.latest()?, &mut self.editor);
+        let (commit, readings) = (pages.number(), clock::readings());
+        let mut trace = Trace {
+            uses: Vec::with_capacity(8 * planned.len()),
+            left: Vec::with_capacity(64 * planned.len()),
+            seen: Vec::with_capacity(192 * planned.len()),
+        };
+        let source = Source::Shown(Shown { tables, pages, editor, trace: &mut trace });
         let calculator = Calculator { sandbox: &mut self.sandbox, conn: &self.conn };
-        let limits = Limits { rows: MAX_ROWS.min(limits.rows), ..*limits };
+        let limits = traced_limits(limits);
         let ran =
             self.bench.run(&planned, (source, calculator), (&limits, request.caller()), &self.dir);
         let (local, _) = ran.ok()??;
         // A script's time is fixed. Any other must not be earlier than that of a write which goes before it.
         let is_timeless = matches!(request, Request::Script(_)) || clock::readings() == readings;
-        self.changed.sort_unstable();
-        let is_simple = !self.changed.windows(2).any(|it| it[0].0 == it[1].0 && it[1].1);
-        is_timeless.then_some(Evaluation {
-            local,
-            edition: *edition,
-            commit,
-            uses,
-            after,
-            is_simple,
-        })
+        is_timeless.then_some(Evaluation { local, edition: *edition, commit, trace })
     }
 }

@@ -52,10 +52,36 @@ pub enum Use {
     /// A row's old values of these cells were kept for the history, in the order of such uses.
     Kept(KeyHash, Cells),
     Wrote(KeyHash, Cells),
-    /// The values that it wrote are at this offset of [`Evaluation::after`](crate::Evaluation).
-    Left(KeyHash, u32),
-    /// One of them came or went.
+    /// One of them came or went. Each run of its key's first parts has such a use, just before it is `Left`.
     Moved(KeyHash),
+    /// What a change left of a row, in [`Trace::left`].
+    Left(KeyHash, Image),
+    /// What the pages had for a key, in [`Trace::seen`].
+    Saw(KeyHash, Image),
+}
+
+/// Where some values of a row lie, in the form of [old rows](crate::OldRows). The key's are among them.
+#[derive(Clone, Copy, Debug)]
+pub struct Image {
+    pub offset: u32,
+    pub extent: Extent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    /// Its other cells are as they were.
+    Cells,
+    Row,
+    /// The key has no row.
+    Gone,
+}
+
+/// What one run of a transaction has done with which rows.
+#[derive(Debug, Default)]
+pub struct Trace {
+    pub uses: Vec<Use>,
+    pub left: Vec<u8>,
+    pub seen: Vec<u8>,
 }
 
 impl Use {

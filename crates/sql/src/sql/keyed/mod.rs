@@ -14,6 +14,7 @@ mod rules;
 mod run;
 mod source;
 mod trial;
+mod unmerged;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -23,15 +24,16 @@ use foldhash::HashMap;
 use meshrow_core::rows::TableId;
 use meshrow_model::Statement;
 
-pub use self::evaluator::Terrain;
 pub use self::evaluator::{Evaluation, Evaluators};
+pub use self::evaluator::{MAX_TRACED_BYTES, Terrain, traced_limits};
 pub use self::formula::Calculator;
 use self::lift::lift;
 use self::parse::Plan;
 pub use self::rules::{Rules, literal, stored};
-pub use self::source::Source;
+pub use self::source::{Latest, Source};
 pub use self::trial::ChangedKeys;
 pub(crate) use self::trial::{Ground, Trials};
+pub use self::unmerged::Unmerged;
 use crate::sql::capture::Spare;
 use crate::{Line, Request, Schema, Seen, Step};
 

@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{EffectReader, Op};
-use meshrow_core::threshold::{Path, Threshold};
 use meshrow_pages::Table;
 
 use self::changed::Changed;
@@ -17,18 +16,17 @@ use self::waiting::Waiting;
 use super::{Database, Local, Step};
 use crate::rows::layout::Layout;
 use crate::rows::replica::Replica;
-use crate::sql::keyed::Terrain;
-use crate::sql::keyed::footprint::{Cells, Use};
-use crate::{Error, Evaluation, Evaluators, Request, Result, refused};
+use crate::sql::keyed::footprint::{Cells, Trace, Use};
+use crate::sql::keyed::{
+    Calculator, Keyed, Latest, MAX_TRACED_BYTES, Source, Terrain, traced_limits,
+};
+use crate::{Error, Evaluation, Evaluators, Limits, Request, Result, refused};
 
 /// Changes are noted until this many commits have had no evaluation. So a node that only takes peers' rows
 /// pays nothing.
 const NOTED_COMMITS: u32 = 256;
 /// It is quicker to run the waiting writes again than to note longer effects.
 const MAX_NOTED_BYTES: usize = 256 << 10;
-
-/// Transactions wait until their effects are this long.
-const MAX_WAITING_BYTES: Threshold<usize> = Path::Spilling.at(256 << 10, 256);
 
 static EDITIONS: AtomicU64 = AtomicU64::new(0);
 
@@ -47,7 +45,7 @@ pub(super) struct Lender {
     /// For how many more commits it notes changes.
     wanted_for: u32,
     reader: EffectReader<'static>,
-    waiting: Waiting,
+    pub waiting: Waiting,
     taken: u64,
 }
 
@@ -79,7 +77,7 @@ impl Database {
         (self.lender.evaluators, self.lender.has_new_plans) = (Some(evaluators), true);
     }
 
-    /// How many evaluations it has taken.
+    /// How many evaluations have held.
     pub fn count_evaluated(&self) -> u64 {
         self.lender.taken
     }
@@ -143,65 +141,123 @@ impl Database {
         }
     }
 
-    /// Does what [`run_request`](Self::run_request) would. Gives nothing, having changed nothing, if that
-    /// may differ from the evaluation.
+    /// Does what [`run_request`](Self::run_request) does, and spares the work that an evaluation has done.
     ///
-    /// If its rows `may_wait`, the tables get them with later ones, and only then do they take room on the disk.
-    pub fn take_evaluation(
+    /// If its rows `may_wait`, the tables may get them with later ones, and only then do they take room on the disk.
+    pub fn run_evaluated(
+        &mut self,
+        (request, evaluation): (&Request, Option<Evaluation>),
+        stamp: HlcTimestamp,
+        limits: &Limits,
+        may_wait: bool,
+    ) -> Result<Local> {
+        self.assert_is_open();
+        if evaluation.is_none() && !self.has_waiting() {
+            return self.run_request(request, stamp, limits);
+        }
+        self.lender.wanted_for = NOTED_COMMITS;
+        self.lender.note(&self.batch, &self.replica);
+        let waits = may_wait && request.alone_since().is_none();
+        let earlier = match evaluation.map(|it| self.validate(request, it)).transpose()? {
+            Some((Some(local), trace)) => {
+                self.lender.taken += 1;
+                return self.take(request, (local, &trace), stamp, waits);
+            }
+            Some((None, trace)) => trace,
+            None => Trace::default(),
+        };
+        match waits.then(|| self.run_over_waiting(request, limits, &earlier)).transpose()?.flatten()
+        {
+            Some((local, trace)) => self.take(request, (local, &trace), stamp, true),
+            None => self.run_request(request, stamp, limits),
+        }
+    }
+
+    /// Gives the outcome if a run now would have the same. Otherwise the trace keeps only what it saw of the
+    /// rows that have not changed.
+    fn validate(
         &mut self,
         request: &Request,
-        Evaluation { mut local, edition, commit, uses, after, is_simple }: Evaluation,
-        stamp: HlcTimestamp,
-        may_wait: bool,
-    ) -> Result<Option<Local>> {
-        self.assert_is_open();
-        let lender = &mut self.lender;
-        lender.wanted_for = NOTED_COMMITS;
-        lender.note(&self.batch, &self.replica);
+        Evaluation { mut local, edition, commit, mut trace }: Evaluation,
+    ) -> Result<(Option<Local>, Trace)> {
+        let Lender { changed, terrain, waiting, .. } = &self.lender;
         let is_current =
             |it: &Arc<Terrain>| it.edition == edition && Arc::ptr_eq(&it.schema, &self.schema);
-        let since = lender.changed.since(commit);
-        let Some(since) = since.filter(|_| lender.terrain.as_ref().is_some_and(is_current)) else {
-            return Ok(None);
-        };
         // Its caller's rights were judged with its statements.
-        if request.caller().is_removed() || refused::is_any() {
-            return Ok(None);
-        }
-        let has_changed = |hash, cells| lender.changed.has(hash, cells, since);
+        let may_hold = terrain.as_ref().is_some_and(is_current)
+            && !request.caller().is_removed()
+            && !refused::is_any();
+        let Some(since) = changed.since(commit).filter(|_| may_hold) else {
+            return Ok((None, Trace::default()));
+        };
+        let has_changed = |hash, cells| changed.has(hash, cells, since);
+        let uses = &mut trace.uses;
         if uses.iter().any(|it| matches!(*it, Use::Read(hash, cells) if has_changed(hash, cells))) {
-            return Ok(None);
-        }
-        let waits = may_wait && is_simple && request.alone_since().is_none();
-        if !waits {
-            self.merge_waiting()?;
+            uses.retain(|it| matches!(*it, Use::Saw(hash, _) if !has_changed(hash, Cells::ALL)));
+            return Ok((None, trace));
         }
         // Most hot rows are overwritten unread. Only the history needs what they now have.
-        let Lender { changed, waiting, .. } = &self.lender;
         let stale = uses.iter().filter_map(|it| match *it {
             Use::Kept(hash, cells) => Some(changed.has(hash, cells, since).then_some(hash)),
             _ => None,
         });
         if let Some(before) = local.before.as_ref().filter(|_| stale.clone().any(|it| it.is_some()))
         {
-            let before = waiting.refresh(before, stale, (&mut self.replica, &self.conn))?;
-            let Some(before) = before else { return Ok(None) };
+            let before = waiting.rows.refresh(before, stale, (&mut self.replica, &self.conn))?;
+            let Some(before) = before else { return Ok((None, Trace::default())) };
             local.before = Some(before);
+        }
+        Ok((Some(local), trace))
+    }
+
+    /// Runs a short request by key without merging the rows that wait. It changes nothing.
+    fn run_over_waiting(
+        &mut self,
+        request: &Request,
+        limits: &Limits,
+        earlier: &Trace,
+    ) -> Result<Option<(Local, Trace)>> {
+        let Keyed { plans, unknown, bench, .. } = &mut self.keyed;
+        let Some(planned) = plans.plan(request, &self.schema, MAX_TRACED_BYTES, unknown) else {
+            return Ok(None);
+        };
+        let mut trace = Trace {
+            uses: Vec::with_capacity(4 * planned.len()),
+            left: Vec::with_capacity(128 * planned.len()),
+            seen: Vec::new(),
+        };
+        let (replica, unmerged) = (&mut self.replica, &self.lender.waiting.rows);
+        let source = Source::Latest(Latest { replica, unmerged, earlier, trace: &mut trace });
+        let calculator = Calculator { sandbox: &mut self.sandbox, conn: &self.conn };
+        let terms = (&traced_limits(limits), request.caller());
+        let ran = bench.run(&planned, (source, calculator), terms, &self.dir)?;
+        Ok(ran.map(|(local, _)| (local, trace)))
+    }
+
+    fn take(
+        &mut self,
+        request: &Request,
+        (local, trace): (Local, &Trace),
+        stamp: HlcTimestamp,
+        waits: bool,
+    ) -> Result<Local> {
+        if !waits {
+            self.merge_waiting()?;
         }
         let local = self.finish_by_key(request, local, stamp, waits)?;
         let lender = &mut self.lender;
-        uses.iter().for_each(|it| lender.changed.note(*it));
-        (lender.noted, lender.taken) = (self.batch.len(), lender.taken + 1);
+        trace.uses.iter().for_each(|it| lender.changed.note(*it));
+        lender.noted = self.batch.len();
         if waits {
-            lender.waiting.add((stamp, local.rows.clone()), &uses, &after);
-            if lender.waiting.bytes >= MAX_WAITING_BYTES.get() {
+            lender.waiting.add((stamp, local.rows.clone()), trace);
+            if lender.waiting.is_full() {
                 self.merge_waiting()?;
             }
         }
-        Ok(Some(local))
+        Ok(local)
     }
 
-    /// Whether the tables have yet to get some evaluations. Any other work on them must wait for that.
+    /// Whether the tables have yet to get some transactions. Any other work on them must wait for that.
     pub fn has_waiting(&self) -> bool {
         !self.lender.waiting.txns.is_empty()
     }

@@ -117,6 +117,10 @@ impl Lanes {
         Self { crew: Crew { tools, ..Crew::default() }, arenas: Vec::new() }
     }
 
+    pub fn count(&self) -> usize {
+        self.crew.tools.len()
+    }
+
     /// Whether they are to merge effects of this size.
     pub fn take(&self, bytes: usize) -> bool {
         !self.crew.tools.is_empty() && (LEAST_BYTES.get()..=MOST_BYTES).contains(&bytes)

@@ -6,8 +6,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use meshrow_core::ids::{HlcTimestamp, Micros};
-use meshrow_core::rows::{EffectReader, Knew, Op, put_knew};
+use meshrow_core::rows::{EffectReader, Knew, Life, Op, put_knew};
 use meshrow_core::threshold::{self, Threshold};
 use meshrow_core::writer::SORTED_BYTES;
 use rusqlite::Connection;
@@ -32,14 +33,15 @@ pub struct Recorded {
     pub deps: Vec<HlcTimestamp>,
 }
 
+/// What the inserts and deletes that the versions have yet to get will make of each encoded key.
+pub type Lives = HashMap<Box<[u8]>, Life>;
+
 /// When the tables get the effects that are recorded.
-#[derive(Clone, Copy)]
 pub enum Tables<'a> {
     Changed,
     Change(&'a Connection),
-    /// The versions too get them only then, as they get a peer's. So no two may share a key, unless all
-    /// that do are updates.
-    ChangeLater,
+    /// The versions too get them only then, as they get a peer's.
+    ChangeLater(&'a mut Lives),
 }
 
 impl Replica {
@@ -79,7 +81,7 @@ impl Replica {
     /// kept in `dir`.
     pub fn record(
         &mut self,
-        tables: Tables,
+        mut tables: Tables,
         mut view: Option<&mut View>,
         stamp: HlcTimestamp,
         rows: &Bytes,
@@ -104,7 +106,12 @@ impl Replica {
             if let Some(layout) = layout {
                 // An update needs the row's insert, however old.
                 let back_to = if effect.op == Op::Update { HlcTimestamp::default() } else { stamp };
-                if !self.versions.read(&key, back_to, effect.op, &mut self.judge.versions)? {
+                if let Tables::ChangeLater(lives) = &tables
+                    && let Some(life) = lives.get(&key[..])
+                {
+                    self.judge.forget(true);
+                    self.judge.versions.life = *life;
+                } else if !self.versions.read(&key, back_to, effect.op, &mut self.judge.versions)? {
                     self.judge.forget(true);
                 }
                 let versions = &self.judge.versions;
@@ -128,10 +135,15 @@ impl Replica {
                 if let Tables::Change(conn) = tables {
                     let (judge, site) = &mut self.site(conn);
                     Listed::lend((layout, &key), stamp, effect, |it| judge.rule(site, &[it]))?;
-                } else if let Tables::Changed = tables {
+                } else if effect.op != Op::Update || matches!(tables, Tables::Changed) {
                     self.judge
                         .hear((layout, &key), stamp, (&*effect).into(), |_| Ok::<_, Error>(None))?;
-                    self.versions.set(&key, &self.judge.versions)?;
+                    match &mut tables {
+                        Tables::ChangeLater(lives) => {
+                            lives.insert(key[..].into(), self.judge.versions.life);
+                        }
+                        _ => self.versions.set(&key, &self.judge.versions)?,
+                    }
                 }
             }
             if effect.knew != captured && copy.is_none() {

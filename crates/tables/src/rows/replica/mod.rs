@@ -12,7 +12,7 @@ use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{EffectReader, Op, RowVersions, TableId, Value};
 use rusqlite::Connection;
 
-pub use self::local::{Recorded, Tables};
+pub use self::local::{Lives, Recorded, Tables};
 use crate::rows::direct::Direct;
 use crate::rows::judge::Judge;
 use crate::rows::lanes::Lanes;

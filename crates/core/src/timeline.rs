@@ -29,8 +29,8 @@ pub struct Timeline {
     pub offset: i64,
     /// Stamps are ahead of the time of day until this time.
     pub level_at: Micros,
-    /// How far the time of day has leapt ahead since peers last confirmed it.
-    pub leap: Micros,
+    /// How far the time of day has leapt since peers last confirmed it. A leap back is negative.
+    pub leap: i64,
     pub doubt: Doubt,
 }
 
@@ -43,8 +43,8 @@ impl Timeline {
     /// The same without a leap that no peer has confirmed. There is none if the node is in doubt, and
     /// cannot tell by how much, as when its clock leapt while it was stopped.
     pub fn sure_time(&self, steady: Micros) -> Option<Micros> {
-        let is_known = self.doubt == Doubt::None || self.leap > 0;
-        is_known.then(|| self.time(steady).saturating_sub(self.leap))
+        let is_known = self.doubt == Doubt::None || self.leap != 0;
+        is_known.then(|| steady.saturating_add_signed(self.offset.saturating_sub(self.leap)))
     }
 
     /// How far stamps are ahead of the time of day.

@@ -91,6 +91,11 @@ impl Disk {
         self.shared.time_of_day()
     }
 
+    /// Idempotency keys are judged by [this](meshrow_core::timeline::Timeline::sure_time).
+    pub fn sure_time(&self) -> Option<Micros> {
+        self.shared.sure_time()
+    }
+
     /// Resolves once the committed fleet state has changed after this call.
     pub fn next_commit(&self) -> impl Future<Output = ()> {
         self.shared.advanced.notified()

@@ -189,7 +189,8 @@ impl Clocks {
 
     /// Takes in that the machine has slept for this long, which the steady clock does not count.
     pub fn note_sleep(&mut self, slept: Micros) {
-        for offset in self.last_known.iter_mut().chain(self.proven.iter_mut().map(|it| &mut it.0)) {
+        let proven = self.proven.iter_mut().map(|it| &mut it.0);
+        for offset in self.last_known.iter_mut().chain(&mut self.confirmed).chain(proven) {
             *offset = offset.saturating_add_unsigned(slept);
         }
     }
@@ -272,8 +273,8 @@ impl Clocks {
         if self.error.is_some() || self.last_known.is_none() {
             self.confirmed = self.error.map(|_| offset);
         }
-        let leap = self.confirmed.map_or(0, |it| offset.saturating_sub(it).max(0).unsigned_abs());
-        self.timeline.leap = if leap > TOLERANCE { leap } else { 0 };
+        let leap = self.confirmed.map_or(0, |it| offset.saturating_sub(it));
+        self.timeline.leap = if leap.unsigned_abs() > TOLERANCE { leap } else { 0 };
         self.timeline.offset = offset;
         self.timeline.doubt = self.proven.map_or(Doubt::None, |(proven, slack)| {
             let most = if offset > proven { slack } else { SMALL_LEAP };

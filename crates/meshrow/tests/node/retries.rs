@@ -261,8 +261,8 @@ fn a_key_from_a_fast_clock_runs_only_once_its_time_has_come_so_no_new_disk_runs_
     assert_eq!(node.count(), 1);
 }
 
-#[test]
-fn a_cut_off_node_whose_clock_leaps_ahead_with_its_clients_runs_no_key_from_the_future() {
+/// Its peers have confirmed the time for `n2`.
+fn fleet_that_has_judged_a_clock() -> TestFleet {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(2);
     // Once its peers have overruled its clock, they have surely judged it.
@@ -271,6 +271,22 @@ fn a_cut_off_node_whose_clock_leaps_ahead_with_its_clients_runs_no_key_from_the_
         node.status()["warnings"].to_string().contains("clock")
     });
     eventually("it takes a key", || node.write_keyed(&new_key(), "", RAISE).status == 200);
+    fleet
+}
+
+#[test]
+fn a_cut_off_node_whose_clock_leaps_back_runs_fresh_keys() {
+    let fleet = fleet_that_has_judged_a_clock();
+    let node = fleet.n(2);
+    fleet.partition("n2").and_then(|_| fleet.skew("n2", -3_600_000)).unwrap();
+    eventually("it doubts its clock", || node.query("", "SELECT datetime('now')").status != 200);
+    node.write_keyed(&new_key(), "", ADD).ok();
+}
+
+#[test]
+fn a_cut_off_node_whose_clock_leaps_ahead_with_its_clients_runs_no_key_from_the_future() {
+    let fleet = fleet_that_has_judged_a_clock();
+    let node = fleet.n(2);
     fleet.partition("n2").and_then(|_| fleet.skew("n2", 600_000)).unwrap();
     let later = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64 + 500_000_000;
     eventually("it follows its clock", || {

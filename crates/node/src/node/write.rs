@@ -82,7 +82,7 @@ impl Node {
 
     /// A key never runs before the time that it carries, so one from a clock that is a little fast waits.
     async fn await_time(&self, made: Micros) {
-        let ahead = made.saturating_sub(self.0.disk.time_of_day());
+        let ahead = self.0.disk.sure_time().map_or(0, |now| made.saturating_sub(now));
         if (1..=AGREEMENT).contains(&ahead) {
             tokio::time::sleep(Duration::from_micros(ahead + MILLI)).await;
         }

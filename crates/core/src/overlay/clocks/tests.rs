@@ -99,6 +99,21 @@ fn a_cut_off_node_follows_no_jump_past_the_limit() {
 }
 
 #[test]
+fn a_cut_off_node_stays_sure_of_the_time_whichever_way_its_clock_leaps_and_after_a_sleep() {
+    for (skew, slept) in [(HOUR, 0), (-HOUR, 0), (-HOUR / 360, 0), (-YEAR, 0), (HOUR, HOUR)] {
+        let mut fleet = Fleet::new(3);
+        (fleet.nodes[0].is_cut_off, fleet.nodes[0].skew) = (true, skew);
+        fleet.nodes[0].clocks.note_sleep(slept.unsigned_abs());
+        for _ in 0..200 {
+            fleet.run(1);
+            let sure = fleet.nodes[0].clocks.timeline().sure_time(fleet.now);
+            let truth = (EPOCH + fleet.now).saturating_add_signed(slept);
+            assert_eq!(sure, Some(truth), "{skew}, {slept}");
+        }
+    }
+}
+
+#[test]
 fn a_cut_off_node_goes_with_a_step_of_all_clocks() {
     let mut fleet = Fleet::new(4);
     fleet.nodes[0].is_cut_off = true;

@@ -56,6 +56,8 @@ pub enum Event {
     Read(Read),
     Boundary(Boundary),
     Migration(Migration),
+    /// A change to the claims' table. It has no id, and no read shows it.
+    ClaimsAltered(Migration),
     Echo(Echo),
     Wait(Wait),
     Staleness(Staleness),

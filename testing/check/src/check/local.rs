@@ -80,7 +80,7 @@ fn is_fenced(model: &Model, write: &Request) -> bool {
 
 /// Whether the node had a migration under way, or one whose outcome its client never learnt.
 fn may_await_vote(model: &Model, node: NodeId, sent: Time, done: Time) -> bool {
-    model.migrations.iter().any(|it| {
+    model.migrations.iter().chain(&model.claims_altered).any(|it| {
         let is_unknown = it.reply.as_ref().is_err_and(Failure::may_have_committed);
         let is_open = || it.done >= sent || is_unknown && !has_learnt(model, it, sent, done);
         it.node == node && it.sent <= done && is_open()

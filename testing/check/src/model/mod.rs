@@ -39,6 +39,7 @@ pub struct Model {
     pub failed_reads: Vec<(Read, Failure)>,
     pub boundaries: Vec<Boundary>,
     pub migrations: Vec<Migration>,
+    pub claims_altered: Vec<Migration>,
     pub echoes: Vec<Echo>,
     crowding: Vec<Crowding>,
     pub waits: Vec<Wait>,
@@ -112,6 +113,7 @@ impl Model {
                     model.boundaries.push(boundary);
                 }
                 Event::Migration(migration) => model.migrations.push(migration),
+                Event::ClaimsAltered(migration) => model.claims_altered.push(migration),
                 Event::Echo(echo) => model.echoes.push(echo),
                 Event::Wait(wait) => model.waits.push(wait),
                 Event::Staleness(staleness) => model.stalenesses.push(staleness),

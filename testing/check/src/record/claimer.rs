@@ -7,9 +7,9 @@ use std::{sync::Arc, time::Duration};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use super::{Recorder, postgres::Postgres};
+use super::{Recorder, migrator, postgres::Postgres};
 use crate::{
-    history::{Answer, Ask, COUNTER, Claim, ClaimedRow, Event, Failure, SECOND},
+    history::{Answer, Ask, COUNTER, Claim, ClaimedRow, Event, Failure, Migration, SECOND},
     http::{self, malformed},
 };
 
@@ -210,9 +210,12 @@ async fn alter(recorder: Arc<Recorder>) {
     while recorder.pace(recorder.load.schema_rate / 2.0, &mut rng).await {
         let (_writing, nodes) = (recorder.gate.read().await, recorder.nodes());
         let change = if rng.bool() { "ADD spare INTEGER DEFAULT 7" } else { "DROP spare" };
-        let (url, ddl) =
-            (&nodes[rng.usize(..nodes.len())].target.url, format!("ALTER TABLE {claims} {change}"));
-        _ = recorder.http.post(url, "/v1/migrations?timeout=3", &json!([ddl]), None).await;
+        let (node, sent) = (&nodes[rng.usize(..nodes.len())], recorder.log.now());
+        let statements = vec![format!("ALTER TABLE {claims} {change}")];
+        let reply = migrator::post(&recorder, node, &statements, None).await.map(drop);
+        let (node, done, postgres, with_row) = (node.id, recorder.log.now(), false, false);
+        let change = Migration { node, id: 0, sent, done, statements, postgres, with_row, reply };
+        recorder.log.add(Event::ClaimsAltered(change));
     }
 }
 

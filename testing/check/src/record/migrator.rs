@@ -126,7 +126,7 @@ async fn echo(recorder: &Recorder, node: &Node, statements: &[String], repeats: 
 }
 
 /// Sends the statements under the key of change `id`, and gives the reply's token.
-async fn post(
+pub async fn post(
     recorder: &Recorder,
     node: &Node,
     statements: &[String],

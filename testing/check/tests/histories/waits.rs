@@ -72,6 +72,22 @@ fn a_write_of_nothing_may_be_refused_as_any_write_may_and_a_query_may_not() {
 }
 
 #[test]
+fn a_change_to_the_claims_table_holds_up_writes_as_any_migration_does() {
+    let cases: [(_, _, &[Promise]); 3] =
+        [(0, "unknown_outcome", &NONE), (1, "unknown_outcome", &[Local]), (0, "bad_sql", &[Local])];
+    for (node, outcome, broken) in cases {
+        let mut script = Script::new();
+        script.fault(FaultKind::Loss, &[]);
+        script.read(0, &[]);
+        script.migrate(node, 0, Err(error(outcome)));
+        let Event::Migration(migration) = script.last().clone() else { unreachable!() };
+        *script.last() = Event::ClaimsAltered(migration);
+        script.write_with(0, |write| write.reply = Err(error("no_majority")));
+        assert_eq!(script.end(&[]), broken, "{node} {outcome}");
+    }
+}
+
+#[test]
 fn no_write_may_be_refused_for_a_migration_before_any_fault() {
     let mut script = Script::new();
     script.read(0, &[]);

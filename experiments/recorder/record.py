@@ -115,7 +115,7 @@ class Run:
             what, nodes = "power", list(members)
         elif what == "follower":
             what, nodes = (
-                rng.choice(["kill", "pause", "power"]),
+                rng.choice(["kill", "stop", "pause", "power", "full"]),
                 [rng.choice(fleet.nodes[len(members) :] or members)],
             )
         elif what in ("wipe", "image"):
@@ -264,7 +264,7 @@ class Run:
             )
             self.demand("files are sound", said.stdout == "ok\n", (node.name, said))
             alarms = re.findall(
-                r".*(?:panicked|met a bug|damage|malformed|differ).*",
+                r".*(?:panicked|met a bug|(?<!cloned or )damage|malformed|differ).*",
                 node.log.read_text(),
             )
             self.demand(

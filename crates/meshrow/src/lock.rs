@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use meshrow_client::{Client, Code, Error, Statement, Value, WriteReply, new_key};
 use rustix::process::{Pid, Signal, kill_process_group};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::child::{self, LOST};
@@ -163,6 +164,8 @@ impl Lock<'_> {
 
     async fn supervise(&self, fence: i64, taken: Instant) -> Result<i32> {
         let (mut signals, program) = (child::signals()?, &self.args.command[0]);
+        // Ctrl-Z would stop the renewals, and not the command, which has a group of its own.
+        let _never_suspended = signal(SignalKind::from_raw(Signal::TSTP.as_raw()))?;
         let mut guard = child::command("sh");
         guard.args(["-c", GUARD]).stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
         let mut guard = guard.spawn().context("cannot run sh")?;

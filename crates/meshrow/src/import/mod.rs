@@ -265,9 +265,12 @@ fn overwriting(table: &Table, target: &meshrow_schema::Table) -> String {
     let names =
         table.columns.iter().filter(|it| !target.column(it).is_some_and(|it| is_fixed(it.id)));
     let list: Vec<_> = names.map(|name| format!("{0} = excluded.{0}", quote(name))).collect();
+    // Without a target, it would take a row that only shares a unique value for the file's.
+    let key = Vec::from_iter(target.key_columns().map(|it| quote(&it.name))).join(", ");
+    let key = if target.is_linearizable() { format!("({key}) ") } else { String::new() };
     match list.is_empty() {
-        true => " ON CONFLICT DO NOTHING".into(),
-        false => format!(" ON CONFLICT DO UPDATE SET {}", list.join(", ")),
+        true => format!(" ON CONFLICT {key}DO NOTHING"),
+        false => format!(" ON CONFLICT {key}DO UPDATE SET {}", list.join(", ")),
     }
 }
 

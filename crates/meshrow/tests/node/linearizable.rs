@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::grants::{As, node_with_tokens};
@@ -273,6 +274,30 @@ fn a_killed_holder_takes_its_command_along_and_its_lock_runs_out() {
     let next = lock(&fleet.n(0), "", &format!("test $MESHROW_FENCE -gt {fence}"));
     assert_eq!(next.wait_with_output().unwrap().status.code(), Some(0));
     assert!(killed.elapsed() >= Duration::from_secs(9));
+}
+
+#[test]
+fn ctrl_z_does_not_take_a_lock_from_its_running_command() {
+    let fleet = fleet(1);
+    let (mut holder, _) = holder(&fleet.n(0), 30);
+    kill_process(Pid::from_child(&holder), Signal::TSTP).unwrap();
+    let second = lock(&fleet.n(0), "", "true").wait().unwrap();
+    holder.kill().and_then(|()| holder.wait()).unwrap();
+    assert_eq!(second.code(), Some(75));
+}
+
+#[test]
+fn an_import_replaces_no_row_that_only_shares_a_unique_value() {
+    let (fleet, dir) = (fleet(1), tempfile::tempdir().unwrap());
+    let (node, file) = (fleet.n(0), dir.path().join("hosts.csv"));
+    decided(&node, "1", "INSERT INTO hosts (name, app, ip) VALUES ('a', 'mine', 'x')").ok();
+    for (row, is_taken, app) in [("b,other,x", false, "mine"), ("a,new,x", true, "new")] {
+        std::fs::write(&file, format!("name,app,ip\n{row}\n")).unwrap();
+        let mut import = Command::new(BINARY);
+        let output = import.args(["import", "--replace", "--url", &node.url]).arg(&file).output();
+        assert_eq!(output.as_ref().unwrap().status.success(), is_taken, "{output:?}");
+        assert_eq!(current(&node, "SELECT name, app FROM hosts"), json!([["a", app]]));
+    }
 }
 
 #[test]

@@ -94,9 +94,11 @@ fn check_refusals(model: &Model, finding: &mut Finding) {
             .as_ref()
             .is_err_and(|failure| matches!(failure.code(), "constraint" | "conflict"));
         // The manual lets a node that has booted refuse an older key, until every member has reported.
+        // A write that survived the power cut has kept its key too.
         let is_since = |it: &&Fault| txn.sent < it.done && it.done < last.done;
         let mut since = model.timeline.faults_of(txn.node).filter(is_since);
         let is_in_doubt = since.any(|it| it.kind == FaultKind::PowerCut)
+            && !shown[txn.id as usize]
             && matches!(&last.reply, Err(Failure::Error { message, .. }) if message.contains(BOOTED));
         if collided
             && !is_in_doubt

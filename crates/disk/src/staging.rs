@@ -3,19 +3,55 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use meshrow_core::ids::TxnId;
 use meshrow_core::txn::{Fragment, Txn};
 use meshrow_store::budget::free_disk;
+use parking_lot::Mutex;
 
 /// A transaction is staged in memory if it is at most this long, and all such fit in the total.
 const IN_MEMORY: usize = 1 << 20;
 const ALL_IN_MEMORY: usize = 16 << 20;
 /// A transaction takes the disk this many times: in the log, the WAL, the page journal and the file.
 pub const COPIES: u64 = 4;
+
+/// The addresses of each whole transaction that lies in its file, with its token.
+static ON_DISK: Mutex<Vec<(Range<usize>, Weak<()>)>> = Mutex::new(Vec::new());
+
+/// The token goes last, once the disk has the file's room back.
+struct OnDisk {
+    bytes: Bytes,
+    _token: Arc<()>,
+}
+
+impl OnDisk {
+    fn listed(bytes: Bytes) -> Bytes {
+        let (token, start, mut list) = (Arc::new(()), bytes.as_ptr().addr(), ON_DISK.lock());
+        list.retain(|(_, token)| token.strong_count() > 0);
+        // It goes first, since another may have given up this address just now.
+        list.insert(0, (start..start + bytes.len(), Arc::downgrade(&token)));
+        Bytes::from_owner(Self { bytes, _token: token })
+    }
+}
+
+impl AsRef<[u8]> for OnDisk {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// If a transaction lies in the file that it was staged in, a token that lasts until every thread has
+/// let go of that.
+pub fn token_of(txn: &Txn) -> Option<Weak<()>> {
+    let (address, list) = (txn.rows().as_ptr().addr(), ON_DISK.lock());
+    let found = list.iter().find(|(at, token)| at.contains(&address) && token.strong_count() > 0);
+    found.map(|(_, token)| token.clone())
+}
 
 enum Place {
     Memory(Vec<u8>),
@@ -97,7 +133,7 @@ impl Staging {
         let stage = self.stages.remove(&id)?;
         let bytes = match stage.place? {
             Place::Memory(bytes) => Bytes::from(bytes),
-            Place::File(file) => meshrow_log::map(&file, 0, stage.total as usize).ok()?,
+            Place::File(file) => OnDisk::listed(meshrow_log::map(&file, 0, stage.total as usize).ok()?),
         };
         let mut rest = &bytes[..];
         for fragment in stage.present {
@@ -162,6 +198,19 @@ mod tests {
             assert!(staging.assemble(txn.id()) == Some(txn));
         }
         assert!(staging.stages.is_empty());
+    }
+
+    #[test]
+    fn a_file_s_token_lasts_as_long_as_any_part_of_its_transaction() {
+        let ((txn, fragments), dir) = (fragments_of(3 * IN_MEMORY), tempfile::tempdir().unwrap());
+        let mut staging = Staging::new(dir.path().to_owned());
+        fragments.iter().for_each(|fragment| staging.stage(fragment));
+        let staged = staging.assemble(txn.id()).unwrap();
+        let (token, part) = (token_of(&staged).unwrap(), staged.rows().slice(..1));
+        drop(staged);
+        assert!(token.strong_count() > 0 && token_of(&txn).is_none());
+        drop(part);
+        assert_eq!(token.strong_count(), 0);
     }
 
     #[test]

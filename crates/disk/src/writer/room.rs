@@ -15,9 +15,9 @@ use meshrow_model::{ApiError, Code};
 use meshrow_store::Database;
 use meshrow_store::budget::free_disk;
 
-use crate::Error;
 use crate::recovery::full;
 use crate::writer::Writer;
+use crate::{Error, staging};
 
 /// How often the writer looks, while it has work or is waiting for room.
 pub const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -103,7 +103,11 @@ impl Room {
         }
         let room = self.for_batch.saturating_add(FOR_FRAGMENTS);
         let done = db.within_room(room, |_| self.charge(self.logged), work)?;
-        self.logged += done.as_ref().map_or(0, |_| bytes as u64);
+        if done.is_some() {
+            self.logged += bytes as u64;
+            // Other threads let go of that file only once they have heard of the commit.
+            staging::token_of(&txns[0]).into_iter().for_each(|it| db.await_room_of(it));
+        }
         Ok(done)
     }
 

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
+use super::loans::Loans;
 use super::parking::Parking;
 use super::recorder::Recorder;
 use super::still::Stills;
@@ -28,6 +29,7 @@ pub(super) struct JournalWriter {
     wal: Mapped,
     /// The number of a commit that the journal has.
     pub journalled: Arc<AtomicU32>,
+    pub loans: Loans,
     /// After a failure no read may be open to stop a checkpoint, so nothing more is tried.
     failure: Option<Error>,
 }
@@ -40,7 +42,8 @@ impl JournalWriter {
         let journalled = Arc::new(main.checksums().last_shown().into());
         let recorder = Arc::new(Mutex::new(Recorder::start(&conn, path, stills, unsynced)?));
         let wal = Mapped::open(&beside(path, "-wal"))?;
-        Ok(Self { pins, conn, recorder, main, wal, journalled, failure: None })
+        let loans = Loans::default();
+        Ok(Self { pins, conn, recorder, main, wal, journalled, loans, failure: None })
     }
 
     /// Makes the next [`pass`](Self::pass) stop at the commit that is now the last.
@@ -53,11 +56,12 @@ impl JournalWriter {
     /// Copies what it can beside a running writer, and says how many frames are now in the file.
     pub fn pass(&mut self) -> Result<u32> {
         self.guarded(|journal_writer| {
-            if journal_writer.pins[1].is_autocommit() {
-                // `finish` has overtaken the plan.
+            let (commit, frames) = journal_writer.last_commit()?;
+            if journal_writer.pins[1].is_autocommit() || journal_writer.loans.are_out() {
+                // `finish` has overtaken the plan, or that commit has.
                 return Ok(checkpoint(&journal_writer.conn, "NOOP")?.copied);
             }
-            journal_writer.record()?;
+            journal_writer.record_to(commit, frames)?;
             journal_writer.pins.swap(0, 1);
             unpin(&journal_writer.pins[1])?;
             Ok(checkpoint(&journal_writer.conn, "PASSIVE")?.copied)
@@ -131,8 +135,16 @@ impl JournalWriter {
 
     /// Journals all that has been committed.
     pub fn record(&self) -> Result<()> {
-        let (mut recorder, commit) = (self.recorder.lock(), self.main.checksums().last_shown());
-        recorder.record_between_checkpoints(committed_frames(&self.conn)?)?;
+        self.last_commit().and_then(|(commit, frames)| self.record_to(commit, frames))
+    }
+
+    /// Its number, and how many frames the log has after it or after a later one.
+    fn last_commit(&self) -> Result<(u32, u32)> {
+        Ok((self.main.checksums().last_shown(), committed_frames(&self.conn)?))
+    }
+
+    fn record_to(&self, commit: u32, frames: u32) -> Result<()> {
+        self.recorder.lock().record_between_checkpoints(frames)?;
         self.journalled.store(commit, Ordering::Release);
         Ok(())
     }

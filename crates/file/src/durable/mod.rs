@@ -27,6 +27,7 @@ mod index;
 mod journal;
 mod journal_limits;
 mod journal_writer;
+mod loans;
 mod notes;
 mod orphans;
 mod parking;
@@ -49,9 +50,9 @@ mod without_wal;
 
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -69,6 +70,7 @@ use self::gaps::Gaps;
 pub use self::hold::commit_nothing;
 pub(crate) use self::journal::if_there;
 use self::journal_writer::{JournalWriter, Outcome};
+use self::loans::Loans;
 pub(crate) use self::notes::{Notes, Upcoming};
 pub use self::orphans::disconnect_orphans;
 use self::parking::Parking;
@@ -153,6 +155,7 @@ pub struct Checkpointer {
     frames: Arc<AtomicU32>,
     frame_bytes: u64,
     gaps: Gaps,
+    loans: Loans,
     start_at: u32,
     start_over_at: Instant,
     passes: u32,
@@ -198,6 +201,7 @@ impl Checkpointer {
             Arc::new(Mutex::new(JournalWriter::start(path, stills.clone(), unsynced)?));
         let recorder = journal_writer.lock().recorder.clone();
         let journalled = journal_writer.lock().journalled.clone();
+        let loans = journal_writer.lock().loans.clone();
         let ((requests, asked), (answers, copied)) = (mpsc::channel(), mpsc::channel());
         let (main, wal) = (Mapped::open(path)?, Mapped::open(&beside(path, "-wal"))?);
         let stage = Arc::new(Stage {
@@ -229,6 +233,7 @@ impl Checkpointer {
             frames,
             frame_bytes: u64::from(page_size) + FRAME_HEADER as u64,
             gaps: Gaps::new(Drain::of(path)),
+            loans,
             start_at: START_FRAMES,
             start_over_at: Instant::now(),
             passes: 0,
@@ -416,8 +421,7 @@ impl Checkpointer {
         if frames != self.last_commit.end {
             self.last_commit = self.last_commit.end..frames;
         }
-        if self.checksums().ahead.is_taken() {
-            // The log cannot start over until that publication ends.
+        if self.must_wait() {
             self.gaps.give_up();
             return Ok(());
         }
@@ -469,6 +473,16 @@ impl Checkpointer {
         self.passes += 1;
         self.running = self.requests.as_ref().is_some_and(|it| it.send(later.unwrap_or(0)).is_ok());
         Ok(())
+    }
+
+    /// Whether the log cannot start over until a publication has ended, or some room has come back.
+    fn must_wait(&self) -> bool {
+        self.checksums().ahead.is_taken() || self.loans.are_out()
+    }
+
+    /// Call it before the commit that needs the room.
+    pub fn await_room_of(&self, token: Weak<()>) {
+        self.loans.add(token);
     }
 
     /// Whether large work or a read makes it worth holding the writer up, so that the log starts over.
@@ -571,10 +585,7 @@ impl Checkpointer {
 
     /// Empties the log's file now, and says whether reads let it.
     pub fn cut_wal(&mut self) -> Result<bool> {
-        if self.checksums().ahead.is_taken()
-            || self.gaps.is_waiting(self.wal_bytes())
-            || !self.finish()?
-        {
+        if self.must_wait() || self.gaps.is_waiting(self.wal_bytes()) || !self.finish()? {
             return Ok(false);
         }
         let writer = self.stage.file.lock();
@@ -590,7 +601,7 @@ impl Checkpointer {
     /// It may take a few calls, with time between them for the thread to copy.
     pub fn look_at_held_read(&mut self, writer: &Connection) -> Result<()> {
         let frames = self.frames.load(Ordering::Relaxed);
-        if self.held_since.is_none() || self.gaps.is_open() {
+        if self.held_since.is_none() || self.gaps.is_open() || self.loans.are_out() {
             Ok(())
         } else if frames < self.held_at + START_FRAMES && !self.running {
             self.finish().map(drop)

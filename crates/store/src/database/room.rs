@@ -1,5 +1,6 @@
 //! The file's use of disk space. Call these between batches, unless they say otherwise.
 
+use std::sync::Weak;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -34,6 +35,14 @@ impl Database {
     /// Makes any publication that is under way fail at its next round.
     pub fn end_publication(&self) {
         self.checkpointer.iter().for_each(Checkpointer::end_publication);
+    }
+
+    /// Puts checkpoints off until this token has gone, with a file whose room they need. Call it in the
+    /// batch that counts on that room.
+    pub fn await_room_of(&self, token: Weak<()>) {
+        if let Some(live) = &self.checkpointer {
+            live.await_room_of(token);
+        }
     }
 
     /// Takes checkpoints a step further, as each batch does.

@@ -1,6 +1,7 @@
 //! Writes that the disk has no room for. They are given no turn, so none is ever too slow for the writer.
 
 use std::process::Command;
+use std::sync::Arc;
 
 use meshrow_model::Code;
 use meshrow_store::Limits;
@@ -56,6 +57,24 @@ fn refuse_wide_updates(batches: u64, room: u64) {
     }
     node.write(20, &["INSERT INTO items VALUES (-1, 7, 0)"]);
     assert_eq!(rows(node.db.connection(), "(SELECT sum(value) FROM items)"), ["7"]);
+}
+
+#[test]
+fn a_commit_is_journalled_only_once_the_room_that_it_counted_on_is_back() {
+    let [mut node] = fleet("CREATE TABLE items (id INTEGER PRIMARY KEY, value)");
+    let (folder, token) = (node.path().with_extension("db-patches"), Arc::new(()));
+    let journal = || folder.join("1").metadata().unwrap().len();
+    let large = |id| format!("INSERT INTO items VALUES ({id}, randomblob(1000000))");
+    (1..=10).for_each(|id| drop(node.write(id, &[&large(id)])));
+    assert!(node.db.cut_wal().unwrap());
+    let before = journal();
+    node.db.await_room_of(Arc::downgrade(&token));
+    (11..=30).for_each(|id| drop(node.write(id, &[&large(id)])));
+    assert!(!node.db.cut_wal().unwrap());
+    assert_eq!(journal(), before);
+    drop(token);
+    assert!(node.db.cut_wal().unwrap());
+    assert!(journal() > before + 20_000_000);
 }
 
 #[test]

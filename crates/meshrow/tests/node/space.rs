@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -98,7 +99,16 @@ fn queries_that_always_overlap_do_not_grow_the_wal() {
     let dir = tempfile::tempdir().unwrap();
     let node = start(dir.path(), &[]);
     fill(&node.http);
-    let check = || assert_eq!(node.http.rows(&slow_check(100_000)), json!([[1]]));
+    // The WAL grows with the time that reads take, and the machine's load may change at any moment. So each
+    // read has 100,000 steps, or as many as the quicker of the last two would have run in a quarter second.
+    let steps_a_second = Mutex::new([40_000f64; 2]);
+    let check = || {
+        let [older, newer] = *steps_a_second.lock().unwrap();
+        let (steps, began) = ((older.max(newer) / 4.).clamp(5000., 100_000.), Instant::now());
+        assert_eq!(node.http.rows(&slow_check(steps as u64)), json!([[1]]));
+        let mut rates = steps_a_second.lock().unwrap();
+        *rates = [rates[1], steps / began.elapsed().as_secs_f64()];
+    };
     let most = churn_beside(&node.http, &file_of(&node.http), 400, 3, check);
     assert!(most < 150 * MIB, "the WAL grew to {} MiB", most / MIB);
 }

@@ -12,10 +12,11 @@ const MAX_DEFAULT_BYTES: u64 = 4 << 30;
 /// As many connections as the default budget allows. The kernel takes eight bytes for each.
 const EXPECTED_FILES: u64 = 16_384;
 
-/// The memory budget in bytes, given the setting.
+/// The memory budget in bytes, given the setting. It also tells the store what the machine has.
 pub(crate) fn memory(mebibytes: Option<usize>) -> Result<usize> {
+    let available = available().inspect(|bytes| meshrow_store::set_machine_memory(*bytes));
     let Some(mebibytes) = mebibytes else {
-        return Ok((available()?.min(MAX_DEFAULT_BYTES) as usize).max(LEAST_MIB << 20));
+        return Ok((available?.min(MAX_DEFAULT_BYTES) as usize).max(LEAST_MIB << 20));
     };
     ensure!(mebibytes >= LEAST_MIB, "`memory-mb` must be at least {LEAST_MIB}");
     Ok(mebibytes.saturating_mul(1 << 20))

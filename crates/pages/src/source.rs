@@ -18,6 +18,14 @@ pub trait Pages {
     /// A hint that the page will soon be peeked at.
     fn expect(&self, _page: u32) {}
 
+    /// Whether many pages have to come from the disk.
+    fn is_cold(&self) -> bool {
+        false
+    }
+
+    /// Then this is a hint that the page will soon be read. Any number may be given.
+    fn ask_disk(&self, _page: u32) {}
+
     /// None that it [trusts](Self::trusts_signpost) may be older than its page's last change.
     fn signposts(&self) -> Option<&Signposts> {
         None

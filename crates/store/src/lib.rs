@@ -29,6 +29,7 @@ mod database;
 pub use database::{Amendments, Database, Ended, Merge, Original, OwnQueue, SchemaHistory};
 use meshrow_budget::memory;
 pub use meshrow_budget::{Spool, budget, give_back};
+pub use meshrow_file::file::cold::{pages_read_ahead, set_machine_memory};
 pub use meshrow_file::{
     Admission, Alarm, Arrived, Blanked, Companions, DirectInstall, Durability, Error, Exposure,
     Lease, MAX_ROW_BYTES, PageScan, PageSnapshot, Pages, Publication, ReadKind, Rescued, Result,

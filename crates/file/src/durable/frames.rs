@@ -22,6 +22,7 @@ use super::index::{Index, WriteLock};
 use super::parking::Parking;
 use super::unshown::{Ended, Stage, Unshown, discarded};
 use super::wal::{FRAME_HEADER, Wal};
+use crate::file::cold;
 use crate::file::mapped::{Mapped, prefetch};
 use crate::file::vfs::OVERREAD;
 use crate::integrity::checksums::{Checksums, checksum, from_hash};
@@ -303,6 +304,12 @@ unsafe impl Sheet for Frames {
         self.checksums().prefetch(page);
     }
 
+    fn ask_disk(&self, page: u32) {
+        if let Some(Location { file, at, is_open: false, .. }) = self.locate(None, page) {
+            cold::ask_disk(file, at..at + self.page_size);
+        }
+    }
+
     fn read(&self, page: u32, out: &mut [u8]) -> io::Result<()> {
         self.read_with(None, page, out)
     }
@@ -344,6 +351,7 @@ impl Base for Frames {
     }
 
     fn begin(&mut self) -> io::Result<()> {
+        cold::review();
         let batch = self.next_batch().map_err(to_io)?;
         (self.last_lock, self.batch) = (Arc::downgrade(&batch.lock), Some(batch));
         Ok(())
@@ -412,6 +420,10 @@ unsafe impl Sheet for Part<'_> {
 
     fn expect(&self, page: u32) {
         self.frames.expect(page);
+    }
+
+    fn ask_disk(&self, page: u32) {
+        self.frames.ask_disk(page);
     }
 
     fn read(&self, page: u32, out: &mut [u8]) -> io::Result<()> {

@@ -17,6 +17,7 @@ use rusqlite::Connection;
 
 use super::hold::Hold;
 use super::state::ask_for;
+use crate::file::cold::Passage;
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::{Checksum, Checksums, checksum};
 use crate::integrity::{alarm, seal};
@@ -42,6 +43,8 @@ pub struct PageSnapshot {
     /// The pages in `aside`.
     count: AtomicU32,
     spoiled: OnceLock<String>,
+    /// For a file that does not fit in memory. Only those who read the still take this lock.
+    passage: Option<Mutex<Passage>>,
 }
 
 impl PageSnapshot {
@@ -49,6 +52,7 @@ impl PageSnapshot {
         let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
         let main = Mapped::open(path)?;
         Ok(Self {
+            passage: Passage::of(&main, main.file().metadata()?.len()).map(Mutex::new),
             checksums: OnceLock::new(),
             commit: main.checksums().last_shown(),
             main,
@@ -109,6 +113,9 @@ impl PageSnapshot {
     /// Fills `out` with whole pages, from the one at `offset`. They are those of a file with no
     /// seal. One that does not match its checksum gives [`io::ErrorKind::InvalidData`].
     pub fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        if let Some(mut passage) = self.passage.as_ref().and_then(Mutex::try_lock) {
+            passage.before_read(offset as usize..offset as usize + out.len());
+        }
         // The file comes first: a page that a checkpoint was writing meanwhile is aside by now.
         read_or_zero(self.main.file(), offset, out)?;
         let places = self.places.iter().skip(offset as usize / self.page_size);
@@ -141,7 +148,9 @@ impl PageSnapshot {
         let (mut part, mut asked) = (vec![0; WRITE_BYTES], 0);
         for offset in (0..self.bytes()).step_by(WRITE_BYTES).take_while(|_| pause()) {
             let until = offset as usize + READ_AHEAD;
-            ask_for(&self.main, std::mem::replace(&mut asked, until)..until);
+            if self.passage.is_none() {
+                ask_for(&self.main, std::mem::replace(&mut asked, until)..until);
+            }
             self.read(offset, &mut part).map_err(damage_or_failure)?;
             let pages =
                 ((offset / self.page_bytes()) as u32 + 1..).take(part.len() / self.page_size);

@@ -53,8 +53,10 @@
 
 pub mod cache;
 mod clock;
+pub mod cold;
 pub mod copy;
 pub mod mapped;
+mod read_ahead;
 pub(crate) mod staged;
 pub mod vfs;
 pub(crate) mod virtual_file;

@@ -18,6 +18,8 @@ pub unsafe trait Sheet: Send {
     fn peek(&self, page: u32) -> Option<&[u8]>;
     /// Starts to load what says where the page lies.
     fn expect(&self, _page: u32) {}
+    /// Starts to read the page from the disk, if it is not in memory.
+    fn ask_disk(&self, _page: u32) {}
     /// Includes what the open batch has written. A page that nobody has written is all zeros.
     fn read(&self, page: u32, out: &mut [u8]) -> io::Result<()>;
     /// Takes any pages but the first. One may come again in a later call.

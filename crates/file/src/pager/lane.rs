@@ -142,6 +142,14 @@ impl Pages for Lane<'_> {
         self.sheet.expect(page);
     }
 
+    fn is_cold(&self) -> bool {
+        crate::file::cold::is_cold()
+    }
+
+    fn ask_disk(&self, page: u32) {
+        self.sheet.ask_disk(page);
+    }
+
     #[inline]
     fn signposts(&self) -> Option<&Signposts> {
         Some(&self.signposts)

@@ -268,6 +268,14 @@ impl meshrow_pages::Pages for Pager {
         self.base.expect(page);
     }
 
+    fn is_cold(&self) -> bool {
+        crate::file::cold::is_cold()
+    }
+
+    fn ask_disk(&self, page: u32) {
+        self.base.ask_disk(page);
+    }
+
     /// Between batches, commits may have gone past the pager.
     #[inline]
     fn signposts(&self) -> Option<&Signposts> {

@@ -63,8 +63,11 @@ impl Position {
     pub fn warm<'a>(
         &mut self,
         pages: &impl Pages,
-        keys: impl Iterator<Item = (&'a Tree, &'a [ValueRef<'a>])>,
+        keys: impl Iterator<Item = (&'a Tree, &'a [ValueRef<'a>])> + Clone,
     ) {
+        if pages.is_cold() {
+            super::cold::read_ahead(pages, keys.clone());
+        }
         warm(pages, keys, &mut self.ways, &mut self.coming);
     }
 

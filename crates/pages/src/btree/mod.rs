@@ -3,6 +3,7 @@
 mod balance;
 mod builder;
 mod clear;
+mod cold;
 mod cursor;
 mod cut;
 mod edit;

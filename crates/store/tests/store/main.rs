@@ -3,6 +3,7 @@
 mod ahead;
 mod capture;
 mod changes;
+mod cold;
 mod columns;
 mod damage;
 mod direct;

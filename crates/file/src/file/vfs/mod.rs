@@ -18,7 +18,6 @@ macro_rules! real {
 mod backfill;
 mod checked;
 mod pending;
-mod read_ahead;
 mod read_locks;
 mod savepoints;
 
@@ -34,8 +33,8 @@ use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_io_methods, sqlite3_v
 use rusqlite::{Connection, OpenFlags};
 
 use self::pending::Pending;
-use self::read_ahead::ReadAhead;
 pub(crate) use self::read_locks::ReadLocks;
+use super::read_ahead::ReadAhead;
 use crate::Result;
 use crate::durable::{Upcoming, second_names};
 use crate::file::mapped::Mapped;

@@ -75,7 +75,8 @@ impl Replica {
                 self.lanes = lanes;
                 merged
             }
-            bytes if bytes < SORTED.get() => self.merge(conn, txns, Gathering::None),
+            // Keys that are gathered wait for the disk together.
+            bytes if bytes < SORTED.get() && !crate::file::cold::is_cold() => self.merge(conn, txns, Gathering::None),
             _ => self.merge(conn, txns, Gathering::All),
         }
     }

@@ -133,7 +133,9 @@ impl Staging {
         let stage = self.stages.remove(&id)?;
         let bytes = match stage.place? {
             Place::Memory(bytes) => Bytes::from(bytes),
-            Place::File(file) => OnDisk::listed(meshrow_log::map(&file, 0, stage.total as usize).ok()?),
+            Place::File(file) => {
+                OnDisk::listed(meshrow_log::map(&file, 0, stage.total as usize).ok()?)
+            }
         };
         let mut rest = &bytes[..];
         for fragment in stage.present {

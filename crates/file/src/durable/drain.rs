@@ -52,7 +52,8 @@ pub struct Drain {
     is_forced: AtomicBool,
     /// All the bytes that have been added to the log.
     written: AtomicU64,
-    limit: AtomicU64,
+    /// What the log, and the journals too, may take of the disk.
+    room: AtomicU64,
     /// How often a repair has taken the file back to before a commit that it had shown.
     setbacks: AtomicU64,
 }
@@ -94,7 +95,7 @@ impl Drain {
     pub fn of(path: &Path) -> Arc<Self> {
         let mut open = OPEN.lock();
         open.get(path).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let drain = Arc::new(Self { limit: MAX_WAL_BYTES.into(), ..Self::default() });
+            let drain = Arc::new(Self { room: MAX_WAL_BYTES.into(), ..Self::default() });
             open.retain(|_, drain| drain.strong_count() > 0);
             open.insert(path.to_owned(), Arc::downgrade(&drain));
             drain
@@ -197,11 +198,15 @@ impl Drain {
 
     /// The length of the log at which reads are stopped.
     pub fn limit(&self) -> u64 {
-        self.limit.load(Relaxed)
+        self.room().min(MAX_WAL_BYTES)
+    }
+
+    pub fn room(&self) -> u64 {
+        self.room.load(Relaxed)
     }
 
     pub fn set_limit(&self, bytes: u64) {
-        self.limit.store(bytes.min(MAX_WAL_BYTES), Relaxed);
+        self.room.store(bytes, Relaxed);
     }
 }
 

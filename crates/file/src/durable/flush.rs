@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 
 use super::journal::Folder;
 use super::repair::write_again;
+use super::wal::WAL_HEADER;
 use crate::file::mapped::Mapped;
 
 const STEP: u64 = 512 << 10;
 /// It takes this part of the time in which the journals filled, and a minute at most.
-const TIME_DIVISOR: u32 = 3;
+const TIME_SHARE: f64 = 0.75;
 const LONGEST: Duration = Duration::from_secs(60);
 
 /// It goes at least this much faster than the next journal fills.
@@ -76,7 +77,7 @@ impl Flush {
 impl Job {
     fn sync(&self, told: &Receiver<f64>) -> io::Result<()> {
         let (main, len, began) = (&self.main, self.main.file().metadata()?.len(), Instant::now());
-        let time = LONGEST.min(self.filled_in / TIME_DIVISOR);
+        let time = LONGEST.min(self.filled_in.mul_f64(TIME_SHARE));
         let mut unsynced = self.unsynced.iter().copied().peekable();
         let mut due = 0.0;
         for offset in (0..len).step_by(STEP as usize) {
@@ -90,7 +91,7 @@ impl Job {
             }
             if due == f64::INFINITY {
                 main.synced(write_again(main, unsynced))?;
-                return main.sync().and_then(|()| self.wal.sync());
+                return main.sync().and_then(|()| self.sync_wal_header());
             }
             let is_in_step = |page: &u32| u64::from(*page) * self.page_size <= offset + STEP;
             main.synced(write_again(main, std::iter::from_fn(|| unsynced.next_if(is_in_step))))?;
@@ -98,6 +99,14 @@ impl Job {
         }
         // A whole sync would write, all at once, every page that has changed again since its step.
         main.sync_written_out()?;
-        self.wal.sync_gently()
+        self.sync_wal_header()
+    }
+
+    /// So the disk has no log that only the older journals know. Its frames are in the current one, as far
+    /// as anything relies on them.
+    fn sync_wal_header(&self) -> io::Result<()> {
+        let wal = &self.wal;
+        wal.synced(crate::file::copy::write_out(wal.file(), 0, WAL_HEADER as u64, true))?;
+        wal.sync_written_out()
     }
 }

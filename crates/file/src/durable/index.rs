@@ -11,7 +11,19 @@ use crate::{Error, Result};
 
 /// SQLite's write lock, borrowed from the [fence](super::Fence). A reader that finds the index's header
 /// half written takes it to build the index again.
-pub(super) struct WriteLock(Mapped);
+pub(super) type WriteLock = Borrowed<0>;
+
+/// The lock with this number.
+pub(super) struct Borrowed<const LOCK: usize>(Mapped);
+
+impl Borrowed<1> {
+    /// `None` if it is in use, or is not the fence's to lend.
+    pub fn checkpoint_lock(main: &Mapped) -> Option<Self> {
+        let is_free =
+            main.locks().lends.load(SeqCst) && !main.locks().borrowed[1].swap(true, SeqCst);
+        is_free.then(|| Self(main.clone()))
+    }
+}
 
 impl WriteLock {
     pub fn take(main: &Mapped) -> Result<Self> {
@@ -26,8 +38,8 @@ impl WriteLock {
     }
 }
 
-impl Drop for WriteLock {
+impl<const LOCK: usize> Drop for Borrowed<LOCK> {
     fn drop(&mut self) {
-        self.0.locks().borrowed[0].store(false, SeqCst);
+        self.0.locks().borrowed[LOCK].store(false, SeqCst);
     }
 }

@@ -8,12 +8,14 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
+use super::copying::Copying;
 use super::loans::Loans;
 use super::parking::Parking;
 use super::recorder::Recorder;
 use super::still::Stills;
-use super::wal::{Wal, beside};
+use super::wal::{Generation, Wal, beside};
 use crate::file::mapped::Mapped;
+use crate::integrity::checksums::Shown;
 use crate::{Error, Result, file};
 
 const PAUSE: Duration = Duration::from_micros(50);
@@ -22,6 +24,8 @@ pub(super) struct JournalWriter {
     /// The first holds a read open at a point that is journalled. No checkpoint can pass an open
     /// read.
     pins: [Connection; 2],
+    /// The commit at which the second does, and the log that it was in.
+    planned: Option<(Shown, Generation)>,
     /// Runs checkpoints, which a connection cannot do while it reads.
     conn: Connection,
     pub recorder: Arc<Mutex<Recorder>>,
@@ -43,13 +47,24 @@ impl JournalWriter {
         let recorder = Arc::new(Mutex::new(Recorder::start(&conn, path, stills, unsynced)?));
         let wal = Mapped::open(&beside(path, "-wal"))?;
         let loans = Loans::default();
-        Ok(Self { pins, conn, recorder, main, wal, journalled, loans, failure: None })
+        Ok(Self {
+            pins,
+            planned: None,
+            conn,
+            recorder,
+            main,
+            wal,
+            journalled,
+            loans,
+            failure: None,
+        })
     }
 
-    /// Makes the next [`pass`](Self::pass) stop at the commit that is now the last.
+    /// Makes the next [`pass`](Self::pass) stop at the commit that is now the last. No other may come meanwhile.
     pub fn plan_pass(&mut self) -> Result<()> {
-        self.guarded(|journal_writer| {
-            unpin(&journal_writer.pins[1]).and_then(|()| pin(&journal_writer.pins[1]))
+        self.guarded(|Self { pins, planned, main, wal, .. }| {
+            *planned = Wal::open(wal)?.map(|wal| (main.checksums().shown(), wal.generation()));
+            unpin(&pins[1]).and_then(|()| pin(&pins[1]))
         })
     }
 
@@ -61,10 +76,23 @@ impl JournalWriter {
                 // `finish` has overtaken the plan, or that commit has.
                 return Ok(checkpoint(&journal_writer.conn, "NOOP")?.copied);
             }
-            journal_writer.record_to(commit, frames)?;
+            let generation = Wal::open(&journal_writer.wal)?.map(|it| it.generation());
+            let planned = journal_writer.planned.filter(|it| Some(it.1) == generation);
+            let planned = planned.map(|it| it.0).filter(|it| it.frames > 0);
+            match planned {
+                Some(Shown { commit, frames, .. }) => journal_writer.record_to(commit, frames)?,
+                None => journal_writer.record_to(commit, frames)?,
+            }
             journal_writer.pins.swap(0, 1);
             unpin(&journal_writer.pins[1])?;
-            Ok(checkpoint(&journal_writer.conn, "PASSIVE")?.copied)
+            let Self { main, wal, conn, .. } = journal_writer;
+            if let Some((Shown { frames, .. }, page_size)) =
+                planned.zip(main.checksums().page_size())
+                && (Copying { main, wal, page_size }).copy_record(conn, frames)?
+            {
+                return Ok(frames);
+            }
+            Ok(checkpoint(conn, "PASSIVE")?.copied)
         })
     }
 

@@ -14,6 +14,7 @@
 mod ahead;
 mod commit;
 mod companions;
+mod copying;
 mod direct_install;
 mod drafts;
 pub mod drain;
@@ -36,6 +37,7 @@ mod places;
 mod publication;
 mod recorder;
 mod remnants;
+mod renewal;
 mod repair;
 mod rescue;
 mod saved_checksums;
@@ -61,6 +63,7 @@ use rusqlite::Connection;
 
 pub(crate) use self::ahead::Ahead;
 pub use self::companions::Companions;
+pub(crate) use self::copying::Copying;
 pub use self::direct_install::DirectInstall;
 pub use self::fence::{Admission, disconnect_readers, has_lost_name};
 pub(crate) use self::fence::{Fence, set_lock};
@@ -74,11 +77,11 @@ use self::loans::Loans;
 pub(crate) use self::notes::{Notes, Upcoming};
 pub use self::orphans::disconnect_orphans;
 use self::parking::Parking;
-pub(crate) use self::patch::Mask;
 pub use self::publication::Pages;
 pub use self::publication::{Durability, Publication};
 pub(crate) use self::recorder::Recorder;
 pub use self::remnants::Blanked;
+use self::renewal::Renewal;
 pub use self::repair::{PageScan, consolidate, is_hidden, repair, unseal};
 pub use self::repair::{Purpose, Repaired, lock_and_repair};
 pub use self::rescue::{Rescued, rescue};
@@ -112,12 +115,8 @@ const NEXT_LARGE_WITHIN: Duration = Duration::from_secs(10);
 /// The log's file is cut back to this length, a step at a time. A step takes a few milliseconds.
 const KEPT_WAL_BYTES: u64 = 128 << 20;
 const CUT_STEP_BYTES: u64 = 16 << 20;
-/// The log starts over only after this many times as long as that last held the writer up, which is
-/// mostly a sync of the journal. Passes go on meanwhile, and reads search only what those have left.
-const START_OVER_TIMES: u32 = 100;
-/// ...or after this time, or at this length.
-const START_OVER_WITHIN: Duration = Duration::from_secs(4);
-const START_OVER_BYTES: u64 = KEPT_WAL_BYTES / 2;
+/// In a burst it is cut only after this time, since it would have to grow again.
+const KEPT_LONG_FOR: Duration = Duration::from_secs(2);
 /// How long to wait for a pass at a time, and how often.
 const AWAIT_PASS: (Duration, u32) = (Duration::from_millis(50), 60);
 const REPORT_AFTER: Duration = Duration::from_secs(60);
@@ -157,16 +156,20 @@ pub struct Checkpointer {
     gaps: Gaps,
     loans: Loans,
     start_at: u32,
-    start_over_at: Instant,
+    renewal: Renewal,
+    /// Since the log last started over.
+    has_met_lease: bool,
     passes: u32,
     least_passes: u32,
     expects_large_until: Instant,
     /// The frames that the last ordinary commit added.
     last_commit: Range<u32>,
-    last_copied: Option<u32>,
+    /// How many frames the last pass had copied, and had left.
+    last_pass: Option<(u32, u32)>,
     running: bool,
     /// Whether the log's file may be over [`KEPT_WAL_BYTES`].
     is_wal_long: bool,
+    stays_long_until: Instant,
     held_since: Option<Instant>,
     /// How many frames that read has let a checkpoint copy.
     held_at: u32,
@@ -235,14 +238,16 @@ impl Checkpointer {
             gaps: Gaps::new(Drain::of(path)),
             loans,
             start_at: START_FRAMES,
-            start_over_at: Instant::now(),
+            renewal: Renewal::new(Instant::now()),
+            has_met_lease: false,
             passes: 0,
             least_passes: 0,
             expects_large_until: Instant::now(),
             last_commit: 0..0,
-            last_copied: None,
+            last_pass: None,
             running: false,
             is_wal_long: true,
+            stays_long_until: Instant::now(),
             held_since: None,
             held_at: 0,
             reported: false,
@@ -386,7 +391,7 @@ impl Checkpointer {
         if self.least_passes == 0 {
             (self.passes, self.least_passes) = (0, PASSES_AFTER_LARGE);
         }
-        (self.last_copied, self.last_commit) = (None, frames..frames);
+        (self.last_pass, self.last_commit) = (None, frames..frames);
         self.expects_large_until = Instant::now() + NEXT_LARGE_WITHIN;
         growth::reserve(&self.main, self.checksums().committed_bytes());
         self.frames.store(frames, Ordering::Relaxed);
@@ -439,18 +444,23 @@ impl Checkpointer {
             };
             self.running = false;
             let (copied, tail) = (copied?, MAX_TAIL_FRAMES.min(TAIL_FRAMES * self.passes));
-            if !self.is_due_to_start_over() {
+            let left = frames.saturating_sub(copied);
+            if !self.is_due_to_start_over(left) {
                 self.gaps.put_off();
                 self.start_at = frames + START_FRAMES;
-                (self.passes, self.last_copied) = (0, None);
+                (self.passes, self.last_pass) = (0, None);
                 return Ok(());
             }
-            let blocked = self.last_copied.replace(copied) == Some(copied);
+            let before = self.last_pass.replace((copied, left));
+            let blocked = before.is_some_and(|it| it.0 == copied);
+            // A slow disk or long batches keep passes from coming any closer.
+            let is_closest = self.passes > 2 && before.is_some_and(|it| left > it.1 / 4 * 3);
             // No pass comes closer than one commit, with the empty one before it.
             if blocked
                 || self.is_urgent() && copied + tail >= self.last_commit.start
-                || frames.saturating_sub(copied) <= tail
-                || frames > self.start_at + SLACK_FRAMES && self.passes >= self.least_passes
+                || left <= tail
+                || (is_closest || frames > self.start_at + SLACK_FRAMES)
+                    && self.passes >= self.least_passes
             {
                 return self.finish().map(drop);
             }
@@ -461,7 +471,9 @@ impl Checkpointer {
             }
             return Ok(());
         }
+        let unchanging = self.stage.file.lock();
         self.journal_writer.lock().plan_pass()?;
+        drop(unchanging);
         // A later commit keeps the pass from reaching the log's end.
         let later = self.stage.queue.next_unseen();
         if later.is_none() {
@@ -492,13 +504,14 @@ impl Checkpointer {
             || Instant::now() < self.expects_large_until
     }
 
-    fn is_due_to_start_over(&self) -> bool {
-        let is_long = self.wal_bytes() >= START_OVER_BYTES.min(self.gaps.drain.limit() / 2);
-        is_long
+    /// The last pass has `left` this many frames.
+    fn is_due_to_start_over(&mut self, left: u32) -> bool {
+        // The node's own long reads may need several tries, and the log grows meanwhile.
+        self.has_met_lease |= self.gaps.drain.has_leases();
+        let bytes = (self.wal_bytes(), u64::from(left) * self.frame_bytes);
+        self.renewal.is_due(Instant::now(), bytes, self.gaps.drain.limit())
             || self.is_urgent()
-            // Long reads may need several tries, and the log grows meanwhile.
-            || self.gaps.drain.has_leases()
-            || Instant::now() >= self.start_over_at
+            || self.has_met_lease
     }
 
     /// How much of the log's file must stay.
@@ -510,7 +523,10 @@ impl Checkpointer {
     fn shorten_wal(&mut self) -> Result<()> {
         if self.needed_wal() > KEPT_WAL_BYTES {
             self.is_wal_long = true;
-        } else if self.is_wal_long {
+            if Instant::now() >= self.expects_large_until {
+                self.stays_long_until = Instant::now() + KEPT_LONG_FOR;
+            }
+        } else if self.is_wal_long && Instant::now() >= self.stays_long_until {
             self.drain()?;
             if self.needed_wal() > KEPT_WAL_BYTES {
                 return Ok(());
@@ -527,14 +543,16 @@ impl Checkpointer {
 
     /// Says whether the log will start over.
     fn finish(&mut self) -> Result<bool> {
-        self.drain()?;
-        let frames = self.frames.load(Ordering::Relaxed);
-        (self.passes, self.least_passes, self.last_copied) = (0, 0, None);
         let began = Instant::now();
+        self.drain()?;
+        let (frames, drained) = (self.frames.load(Ordering::Relaxed), began.elapsed());
+        (self.passes, self.least_passes, self.last_pass) = (0, 0, None);
         let Outcome { held, copied, .. } =
             self.journal_writer.lock().finish(self.gaps.patience())?;
+        tracing::debug!(frames, held, ?drained, took = ?began.elapsed(), "ended a checkpoint");
+        self.renewal.on_attempt(began.elapsed());
         if !held {
-            self.start_over_at = began + START_OVER_WITHIN.min(began.elapsed() * START_OVER_TIMES);
+            self.renewal.on_started_over(began);
             self.frames.store(0, Ordering::Relaxed);
             self.started_over();
             return Ok(true);
@@ -613,6 +631,7 @@ impl Checkpointer {
 
     fn started_over(&mut self) {
         (self.start_at, self.held_since, self.reported) = (START_FRAMES, None, false);
+        self.has_met_lease = false;
         self.gaps.on_started_over();
     }
 

@@ -5,13 +5,14 @@
 //! the checkpoint writes only those. A frame without a note is compared and written whole.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use super::patch::Mask;
 
 /// About 7 MB of notes.
 const MOST_NOTES: usize = 100_000;
 /// How many pages early a checkpoint asks for the memory of each.
-const PAGES_AHEAD: usize = 4;
+pub(super) const PAGES_AHEAD: usize = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct Note {
@@ -45,7 +46,9 @@ pub struct Notes {
     /// With their frames' numbers, in order.
     frames: VecDeque<(u32, Note)>,
     /// The first is last.
-    pub(super) upcoming: Vec<Upcoming>,
+    upcoming: Vec<Upcoming>,
+    /// While that has the page of each of some frames, those frames.
+    covered: Option<Range<u32>>,
 }
 
 impl Notes {
@@ -61,8 +64,24 @@ impl Notes {
         std::mem::replace(&mut self.frames, later)
     }
 
+    /// The next checkpoint should copy these pages, which are in order, and are all those of these frames.
+    pub(super) fn expect(&mut self, mut pages: Vec<Upcoming>, frames: Option<Range<u32>>) {
+        pages.reverse();
+        (self.upcoming, self.covered) = (pages, frames);
+    }
+
+    /// Takes the pages of just these frames, if it still has them all, and none is past a database of `len`.
+    pub(super) fn take_pages(&mut self, frames: Range<u32>, len: u32) -> Option<Vec<Upcoming>> {
+        let fits = self.upcoming.first().is_some_and(|it| it.page <= len);
+        self.covered.take_if(|it| *it == frames && fits)?;
+        let mut pages = std::mem::take(&mut self.upcoming);
+        pages.reverse();
+        Some(pages)
+    }
+
     /// What is known of the page that a checkpoint has reached, and of one that it soon will.
     pub fn reach(&mut self, page: u32) -> [Option<Upcoming>; 2] {
+        self.covered = None;
         let passed = std::iter::from_fn(|| self.upcoming.pop_if(|it| it.page <= page)).last();
         [passed.filter(|it| it.page == page), self.upcoming.iter().nth_back(PAGES_AHEAD).copied()]
     }

@@ -59,7 +59,7 @@ pub struct Recorder {
     flushing_bytes: u64,
     journal_began: Instant,
     stills: Stills,
-    /// The journals keep to its limit too.
+    /// The journals keep to its room too.
     drain: Arc<Drain>,
     /// After a failure the journal may end in a torn record, so nothing more is tried.
     failure: Option<Error>,
@@ -126,7 +126,7 @@ impl Recorder {
     /// Leaves the file as any SQLite would, with no journals.
     pub(super) fn close(&mut self) -> Result<()> {
         self.stills.spoil();
-        self.main.checksums().notes.lock().upcoming.clear();
+        self.main.checksums().notes.lock().expect(Vec::new(), None);
         self.flush.iter().for_each(Flush::hurry);
         // A failure of the flush or of the journal matters no more, once the files are synced.
         let _ = self.end_flush();
@@ -183,18 +183,24 @@ impl Recorder {
         let (mut changed, mut shrunk_to) =
             (Vec::with_capacity(end.saturating_sub(self.mark.frames) as usize), u32::MAX);
         let notes = self.main.checksums().notes.lock().take(end);
-        let start = self.mark.frames;
+        let (start, file) = (self.mark.frames, self.wal.clone());
         let mut notes = notes.iter().skip_while(|(frame, _)| *frame < start).peekable();
         for number in start..end {
-            self.wal.prefetch(wal.offset(number + HEADERS_AHEAD), 1);
-            let frame = frame(number)?;
             let note = notes.next_if(|(frame, _)| *frame == number).map(|(_, note)| note);
-            changed.push(Version { page: frame.page, frame: number, bytes: frame.bytes, note });
-            if frame.commits > 0 {
-                if frame.commits < self.mark.pages {
-                    shrunk_to = shrunk_to.min(frame.commits);
+            // A frame that has a note ends no commit, so its header need not be fetched from memory.
+            let (page, commits, bytes) = if note.is_some() {
+                let bytes = file.bytes(wal.offset(number) + FRAME_HEADER, self.mark.page_size)?;
+                (self.main.checksums().page_in(number), 0, bytes.ok_or_else(missing)?)
+            } else {
+                self.wal.prefetch(wal.offset(number + HEADERS_AHEAD), 1);
+                frame(number).map(|it| (it.page, it.commits, it.bytes))?
+            };
+            changed.push(Version { page, frame: number, bytes, note });
+            if commits > 0 {
+                if commits < self.mark.pages {
+                    shrunk_to = shrunk_to.min(commits);
                 }
-                self.mark = Mark { frames: end, pages: frame.commits, ..self.mark };
+                self.mark = Mark { frames: end, pages: commits, ..self.mark };
             }
         }
         if shrunk_to < u32::MAX {
@@ -237,9 +243,9 @@ impl Recorder {
                 pages.clear();
             }
         }
-        upcoming.reverse();
-        self.main.checksums().notes.lock().upcoming = upcoming;
-        Ok(self.journal.finish_record()?)
+        self.journal.finish_record()?;
+        self.main.checksums().notes.lock().expect(upcoming, Some(start..end));
+        Ok(())
     }
 
     fn is_full(&self) -> bool {
@@ -249,7 +255,7 @@ impl Recorder {
 
     fn limits(&self) -> JournalLimits {
         let file_bytes = u64::from(self.mark.pages) * self.mark.page_size as u64;
-        JournalLimits { file_bytes, room: self.drain.limit() }
+        JournalLimits { file_bytes, room: self.drain.room() }
     }
 
     fn start_flush(&mut self) -> Result<()> {

@@ -158,8 +158,10 @@ impl Unshown {
         out.flush()?;
         checksums.notes.lock().add(batch.start.0, batch.drafts.list.iter().map(|it| it.note));
         main.record_commit().transpose()?;
-        Index::of(&self.stage.file.lock())?.append(&pages, len, sum)?;
+        let conn = self.stage.file.lock();
+        Index::of(&conn)?.append(&pages, len, sum)?;
         checksums.on_shown();
+        drop(conn);
         frames.store(batch.end(), Relaxed);
         if len > batch.old_len {
             growth::reserve(main, u64::from(len) * first.len() as u64);

@@ -145,7 +145,8 @@ impl Passage {
         self.bytes -= run.len();
         #[cfg(target_os = "linux")]
         {
-            let (len, advice) = (std::num::NonZero::new(run.len() as u64), rustix::fs::Advice::DontNeed);
+            let (len, advice) =
+                (std::num::NonZero::new(run.len() as u64), rustix::fs::Advice::DontNeed);
             let _ = rustix::fs::fadvise(self.file.file(), run.start as u64, len, advice);
         }
     }

@@ -63,7 +63,7 @@ impl StagedFile {
         let size = size.ok_or_else(|| io::Error::other("the image is not a node's database"))?;
         checksums.stage(size);
         for (page, bytes) in (len / size as u64 + 1..).zip(pages.chunks_exact(size)) {
-            checksums.on_checkpoint(page as u32, checksum(bytes));
+            checksums.on_checkpoint([(page as u32, checksum(bytes))]);
         }
         self.main.file().write_all_at(pages, len)?;
         self.len.store(len + pages.len() as u64, SeqCst);

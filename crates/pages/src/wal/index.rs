@@ -70,7 +70,7 @@ pub struct Index<'a> {
 }
 
 impl<'a> Index<'a> {
-    /// For as long as this is used, `lock` must be in a write transaction, or its write lock be held for it.
+    /// While this changes the header or the frames' pages, `lock` must be in a write transaction, or its write lock be held for it.
     pub fn of(lock: &'a Connection) -> Result<Self> {
         let mut file = ptr::null_mut::<ffi::sqlite3_file>();
         let (op, out) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
@@ -153,13 +153,44 @@ impl<'a> Index<'a> {
     /// Unless a read holds this mark, moves it to the first frame, and does `work` before any can take it.
     /// The index's own connection must be idle.
     pub fn rewind_mark<T>(&self, mark: usize, work: impl FnOnce() -> T) -> Option<T> {
+        self.without_reads_at(mark, || {
+            self.word(FIRST_MARK.0 + mark).store(1, SeqCst);
+            work()
+        })
+    }
+
+    /// How many frames checkpoints have copied.
+    pub fn copied(&self) -> u32 {
+        self.word(COPIED).load(SeqCst)
+    }
+
+    /// Lets checkpoints go as far as these committed `frames`, unless a read holds this mark before them.
+    pub fn advance_mark(&self, mark: usize, frames: u32) -> bool {
+        let word = self.word(FIRST_MARK.0 + mark);
+        word.load(SeqCst) >= frames
+            || self.without_reads_at(mark, || word.store(frames, SeqCst)).is_some()
+    }
+
+    /// Has `copy` give the file so many frames, unless a read uses the file alone. The caller holds the
+    /// checkpoint lock, and has advanced every mark.
+    pub fn checkpoint<E>(
+        &self,
+        frames: u32,
+        copy: impl FnOnce() -> std::result::Result<(), E>,
+    ) -> Option<std::result::Result<(), E>> {
+        self.without_reads_at(0, || {
+            self.word(ATTEMPTED).store(frames, SeqCst);
+            copy().map(|()| self.set_copied(frames))
+        })
+    }
+
+    fn without_reads_at<T>(&self, mark: usize, work: impl FnOnce() -> T) -> Option<T> {
         // SAFETY: the file is an open database's, and has mapped its index.
         let lock = |how| unsafe {
             let (number, flags) = ((FIRST_MARK.1 + mark) as i32, how | ffi::SQLITE_SHM_EXCLUSIVE);
             (*(*self.file).pMethods).xShmLock.map(|lock| lock(self.file, number, 1, flags))
         };
         lock(ffi::SQLITE_SHM_LOCK).filter(|code| *code == ffi::SQLITE_OK)?;
-        self.word(FIRST_MARK.0 + mark).store(1, SeqCst);
         let outcome = work();
         lock(ffi::SQLITE_SHM_UNLOCK);
         Some(outcome)

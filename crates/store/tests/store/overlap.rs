@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::ErrorKind;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::thread;
@@ -170,6 +171,94 @@ fn readers_see_whole_commits_while_another_thread_shows_them_and_the_wal_starts_
             }
         });
     }
+}
+
+#[test]
+fn reads_that_come_and_go_beside_checkpoints_keep_their_commits() {
+    for seed in seeds(0..2) {
+        let [mut node] = if seed % 4 == 1 { unguarded_fleet(T) } else { fleet(T) };
+        let (rng, path) = (&mut Rng::with_seed(seed), node.path());
+        let file = || path.metadata().unwrap().len();
+        let mut reads = VecDeque::new();
+        let (mut time, mut grown, mut len) = (0, 0, file());
+        while grown < 4 {
+            time += 1;
+            let insert = format!(
+                "WITH n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 300)
+                 REPLACE INTO t SELECT abs(random() % {}), random(), randomblob(900) FROM n",
+                300 * time
+            );
+            if rng.u8(..3) == 0 {
+                let read = begin_read(&path);
+                reads.push_back((read, contents(node.db.connection()), time + rng.u64(1..12)));
+            }
+            node.write(time, &[&insert]);
+            match rng.u8(..40) {
+                0 => _ = node.db.cut_wal().unwrap(),
+                1..4 => node.db.look_at_held_read().unwrap(),
+                _ => {}
+            }
+            while let Some((read, shown, _)) = reads.pop_front_if(|it| it.2 <= time) {
+                assert_eq!(contents(&read), shown);
+            }
+            grown += u32::from(std::mem::replace(&mut len, file()) < len);
+        }
+    }
+}
+
+/// A table of more pages than a pass waits for, all of which the file has.
+fn large_table() -> Node {
+    let [mut node] = fleet(T);
+    let fill = "WITH n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 7000)
+                INSERT INTO t SELECT i, 0, randomblob(1900) FROM n";
+    node.write(1, &[fill]);
+    assert!(node.db.cut_wal().unwrap());
+    node
+}
+
+fn begin_read(path: &Path) -> Connection {
+    let read = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY).unwrap();
+    read.execute_batch("BEGIN; PRAGMA schema_version").map(|()| read).unwrap()
+}
+
+#[test]
+fn no_pass_changes_what_an_open_read_sees() {
+    let mut node = large_table();
+    // This leaves a log of which the journal has nothing yet.
+    node.write(2, &["UPDATE t SET b = randomblob(1900)"]);
+    node.db.limit_files(1 << 20);
+    while node.db.usage().unwrap().wal > 1 << 20 {
+        node.batch(|_| ());
+    }
+    let (read, expected) = (begin_read(&node.path()), contents(node.db.connection()));
+    node.write(3, &["UPDATE t SET b = randomblob(1900)"]);
+    while node.db.wal_held_for().is_none() {
+        node.batch(|_| ());
+    }
+    assert_eq!(contents(&read), expected);
+}
+
+#[test]
+fn a_pass_copies_all_pages_of_a_record_that_a_held_checkpoint_has_gone_past() {
+    let mut node = large_table();
+    let path = node.path();
+    let read = || begin_read(&path);
+    node.write(2, &["UPDATE t SET b = randomblob(1900) WHERE k = 1"]);
+    let older = read();
+    node.write(3, &["UPDATE t SET b = randomblob(1900) WHERE k = 3500"]);
+    assert!(!node.db.cut_wal().unwrap());
+    // This lets the next checkpoint copy that row, and so stop just where the next record begins.
+    let newer = read();
+    drop(older);
+    node.write(4, &["UPDATE t SET b = randomblob(1900) WHERE k NOT BETWEEN 3490 AND 3510"]);
+    assert!(!node.db.cut_wal().unwrap());
+    let expected = contents(node.db.connection());
+    drop(newer);
+    while node.db.wal_held_for().is_some() {
+        node.db.look_at_held_read().unwrap();
+    }
+    node.batch(|_| ());
+    assert_eq!(contents(&read()), expected);
 }
 
 #[test]

@@ -129,7 +129,7 @@ pub fn cut_the_power_and(
     let dir = &node.path().with_file_name("");
     node.db.make_durable().unwrap();
     let (mut history, mut durable) = (vec![contents(node.db.connection())], 0);
-    // The file and its log are synced after a journal starts and before the older ones go.
+    // The file and its log's first block are synced after a journal starts and before the older ones go.
     let (mut oldest, mut disk, mut synced_next) = (journals(dir)[0], image(dir), None);
     let (mut turns, mut cuts, mut wal_synced_since) = (0, 0, false);
     while turns < 2 || cuts < 40 {
@@ -149,7 +149,9 @@ pub fn cut_the_power_and(
             let (_, [file, wal]) = seen.unwrap_or_else(|| (numbers[0], cache.clone()));
             (oldest, disk[0]) = (numbers[0], file);
             if !wal_synced_since {
-                disk[1] = wal;
+                let (block, len) = (wal.len().min(4096), disk[1].len());
+                disk[1].resize(len.max(block), 0);
+                disk[1][..block].copy_from_slice(&wal[..block]);
             }
             (turns, wal_synced_since) = (turns + 1, false);
         } else if let Some(number) = numbers.get(1) {

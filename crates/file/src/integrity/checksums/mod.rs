@@ -428,18 +428,19 @@ impl Checksums {
         self.pages.at(page).in_file.get()
     }
 
-    pub fn on_checkpoint(&self, page: u32, copied: Checksum) {
-        // A commit may have outdated the frame since the checkpoint chose it, or be about to.
+    /// The file has got these pages, with these checksums.
+    pub fn on_checkpoint(&self, pages: impl IntoIterator<Item = (u32, Checksum)>) {
+        // A commit may have outdated a frame since the checkpoint chose it, or be about to.
         let _commits = self.commits.lock();
         let earlier = |&frame: &u32| Some(self.earlier_frame.get(frame)).filter(|it| *it < frame);
-        let source = std::iter::successors(Some(self.pages.at(page).last_frame.get()), earlier)
-            .take_while(|frame| self.page_in.get(*frame) == page)
-            .find(|frame| self.frames.get(*frame) == copied);
-        self.pages
-            .make(page)
-            .outdated_in_file
-            .set(source.map_or(0, |it| self.outdated_frames.get(it)));
-        self.pages.make(page).in_file.set(copied);
+        for (page, copied) in pages {
+            let Page { last_frame, outdated_in_file, in_file, .. } = self.pages.make(page);
+            let source = std::iter::successors(Some(last_frame.get()), earlier)
+                .take_while(|frame| self.page_in.get(*frame) == page)
+                .find(|frame| self.frames.get(*frame) == copied);
+            outdated_in_file.set(source.map_or(0, |it| self.outdated_frames.get(it)));
+            in_file.set(copied);
+        }
     }
 
     /// The file is being cut from one of these lengths to the other. If it grows again, it may have
@@ -642,7 +643,7 @@ mod tests {
     fn no_later_read_gets_a_version_that_was_outdated_while_a_checkpoint_copied_it() {
         let checksums = opened(&[]);
         [1, 2, 3].into_iter().for_each(|version| commit(&checksums, version));
-        checksums.on_checkpoint(2, checksum(&[1; SIZE]));
+        checksums.on_checkpoint([(2, checksum(&[1; SIZE]))]);
         assert!(checksums.is_page_sound(2, Some(&[1; SIZE]), Some(11)));
         assert!(!checksums.is_page_sound(2, Some(&[1; SIZE]), Some(12)));
     }

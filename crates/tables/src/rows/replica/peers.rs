@@ -76,7 +76,9 @@ impl Replica {
                 merged
             }
             // Keys that are gathered wait for the disk together.
-            bytes if bytes < SORTED.get() && !crate::file::cold::is_cold() => self.merge(conn, txns, Gathering::None),
+            bytes if bytes < SORTED.get() && !crate::file::cold::is_cold() => {
+                self.merge(conn, txns, Gathering::None)
+            }
             _ => self.merge(conn, txns, Gathering::All),
         }
     }

@@ -46,6 +46,7 @@ mod shown;
 mod spare_pages;
 mod state;
 mod still;
+mod trickle;
 mod unshown;
 mod wal;
 mod without_wal;
@@ -90,6 +91,7 @@ pub use self::spare_pages::replace_spare_pages;
 pub(crate) use self::state::ask_for;
 pub(crate) use self::still::Stills;
 pub use self::still::{Exposure, PageSnapshot};
+use self::trickle::Trickle;
 use self::unshown::Stage;
 pub use self::unshown::Unshown;
 pub(crate) use self::wal::{FRAME_HEADER, WAL_HEADER, beside};
@@ -155,6 +157,7 @@ pub struct Checkpointer {
     frame_bytes: u64,
     gaps: Gaps,
     loans: Loans,
+    trickle: Option<Trickle>,
     start_at: u32,
     renewal: Renewal,
     /// Since the log last started over.
@@ -237,6 +240,7 @@ impl Checkpointer {
             frame_bytes: u64::from(page_size) + FRAME_HEADER as u64,
             gaps: Gaps::new(Drain::of(path)),
             loans,
+            trickle: None,
             start_at: START_FRAMES,
             renewal: Renewal::new(Instant::now()),
             has_met_lease: false,
@@ -483,6 +487,8 @@ impl Checkpointer {
             }
         }
         self.passes += 1;
+        let start = || Trickle::start(&self.main, self.main.checksums().committed_bytes());
+        self.trickle = self.trickle.take().or_else(start);
         self.running = self.requests.as_ref().is_some_and(|it| it.send(later.unwrap_or(0)).is_ok());
         Ok(())
     }
@@ -641,7 +647,7 @@ impl Checkpointer {
         let _ = self.drain();
         self.stage.is_closed.store(true, Ordering::SeqCst);
         self.end_publication();
-        self.requests = None;
+        (self.requests, self.trickle) = (None, None);
         self.thread.take().map(JoinHandle::join);
         if self.fence.has_lost_its_name() {
             // What is at the path now is not this file's to touch.

@@ -43,6 +43,12 @@ pub fn set_machine_memory(bytes: u64) {
     MACHINE_BYTES.store(bytes, Relaxed);
 }
 
+/// About the most that the kernel's cache can have of a file.
+pub(crate) fn cache_bytes() -> u64 {
+    let all = MACHINE_BYTES.load(Relaxed);
+    all - (crate::budget::used() as u64).min(all / 2)
+}
+
 /// How many pages this process has asked the disk for ahead of their use.
 pub fn pages_read_ahead() -> u64 {
     ASKED.load(Relaxed)
@@ -117,8 +123,7 @@ impl Passage {
     /// `None` if a file of this length fits in the cache, so that it had better stay there.
     pub fn of(file: &Mapped, len: u64) -> Option<Self> {
         let ((ahead, brought), file) = (Default::default(), file.clone());
-        let room = MACHINE_BYTES.load(Relaxed).saturating_sub(crate::budget::used() as u64);
-        (len > room).then_some(Self { file, ahead, brought, bytes: 0 })
+        (len > cache_bytes()).then_some(Self { file, ahead, brought, bytes: 0 })
     }
 
     /// Call it before these bytes are read. The kernel then reads nothing ahead by itself.

@@ -179,7 +179,12 @@ impl JournalWriter {
 
     fn guarded<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.failure.clone().map_or(Ok(()), Err)?;
-        work(self).inspect_err(|error| self.failure = Some(error.clone()))
+        // SQLite says only that the file is malformed.
+        let outcome = work(self).map_err(|error| match error {
+            Error::Damaged(_) if self.main.checksums().met_damage() => damaged(),
+            error => error,
+        });
+        outcome.inspect_err(|error| self.failure = Some(error.clone()))
     }
 }
 

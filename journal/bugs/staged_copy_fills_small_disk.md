@@ -10,6 +10,6 @@
 
 **Cost.** The writer reads and checks the record of each peer's transaction of over 16 MiB once more.
 
-**What remains.** In two runs, disks of 145 and 152 MiB each failed once, where four copies take 137 MiB. Without partners they did not fail. We did not trace that. With other disks, the test below failed in both of two runs at 140 MiB, and passed in both at 146 MiB. At 130 MiB the node lacked the write after 30 s. So the fault needs a narrow range of sizes, and we could not show that it comes every time. It has no `known_issue` test. The test below has since failed once at its own 160 MiB, on a machine with three times as much work as cores, and then passed eight runs. The engine keeps the staged copy until it has handled the commit, so a starved engine is the suspect. It failed once more after commits got a thread of their own, which read the log's record only after the batch showed, beside the checkpoint. That thread now reads it first. The race with the engine remains.
+**The race that was left.** The test below still failed twice on busy machines, and disks of 145 and 152 MiB once each. The engine keeps the staged copy until it has handled the commit, and a checkpoint could journal before that. To read the log's record earlier only narrowed it. Now the staged file has a token, which goes once its last user has unmapped it. A batch that counts on its room hands that to the checkpoints, which journal nothing while it lasts, for a minute at most. The writer does not wait. We did not run the smaller disks again.
 
-**Test.** `a_large_transaction_that_partners_still_ask_for_does_not_fill_the_disk`.
+**Tests.** `a_large_transaction_that_partners_still_ask_for_does_not_fill_the_disk` and `a_commit_is_journalled_only_once_the_room_that_it_counted_on_is_back`.

@@ -9,7 +9,6 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Hang | On starved cores, schema changes under load were refused for 15 s after a fleet-wide power cut, in two runs of two. | [checks](../checks-of-0.6.0.md#what-failed-and-why) |
 | Hang | On a full Btrfs, a running node with peers stopped answering reads in three of six trials, until there was room. A large subscription may never start under load. | [disk use](../disk-use.md) |
 | Hang | A key of 60 MB makes a node drop frames for its peers. The rows still spread. | |
-| Hang | A disk with barely four times the size of a large transaction free can fill for a moment, while partners ask for it. | [staged copy](staged_copy_fills_small_disk.md) |
 | Hang | In a simulated burst of 100,000 rows a second, lag stayed over 2 s once a cut between two regions had left a hole in the stream. | [fleet size](../fleet-size.md#what-is-left) |
 | Hang | If some member is always silent while others are being retired, pruning never advances. | [churn](../churn.md) |
 | Hang | Beyond the fault model, a node may take over 30 s after a heal to give up its state. It waits 8 s to learn that peers refuse what it holds, and then 10 s for a silent author. Seed 4000730001 of dbeb48fc takes 36 s. | [starting](../starting.md) |

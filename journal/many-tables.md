@@ -11,7 +11,9 @@ A stress test found that an update of 72 ms took 5.2 s beside 1,900 tables, and 
 | Each workspace, fork and start made three triggers for every table, and each took a scan of those so far | A table gets them when a client's statement first writes to it on that connection |
 | Compiling any write walks all temporary triggers | Only the last 256 tables keep theirs |
 | Plans by key were all forgotten past 64 tables | Only tables with a copy for their checks count. The room for texts grows with the schema |
-| A table's plan for the page editor took three scans of `sqlite_schema`, and an automatic index | One scan |
+| A table's plan for the page editor took three scans of `sqlite_schema`, and an automatic index | One scan serves all tables until the schema changes |
+| Each write by key set a flag on every table, twice | Only when the flag changes |
+| A text was learnt only after SQLite had run it, which needs triggers | Once 256 tables have those, the writer learns first |
 | A workspace's second connection parsed the schema, only to count the file's pages | It reads the count from the header |
 | Each workspace parsed the catalog's JSON, and made every table's layout | They share one schema, found by the hash of that text |
 | Planning a change built the schema in memory, with a scan for each object | The list of objects is emptied after each 64, and filled at the end |
@@ -51,9 +53,20 @@ The store's own statements now often run with no triggers, where they had empty 
 
 With only the first and third remedies, 1,000 tables took 254 ms for that update, 585 for a `CREATE TABLE`, and 266 MB. The others were not timed apart.
 
+Those runs came before the listing was shared, and before learning ahead. **They hid a stall,** since the benchmark warms its plans first. The stress test offers 250 transactions a second at once, on tables drawn from 1,900.
+
+| With | Its transactions' p50, p99 and longest, ms |
+|---|---|
+| 10 tables | 1, 5, 11 |
+| Late triggers, and plans that stay | 4,142; 12,175; 12,467 |
+| And triggers for only 256 tables, and one scan for each plan | 1,610; 8,658; 8,975 |
+| And one listing, and learning ahead | 2, 18, 47 |
+
+Its verdict passed all three, because it judges only the rate over 20 s.
+
 ## What is left
 
 - After a schema change, each reader and workspace parses the whole schema, which takes tens of milliseconds and some megabytes at 2,000 tables. Sessions wait for that. SQLite cannot parse a part of its schema, or share one between connections. A change could keep workspaces whose tables it does not touch, by running it on them.
-- A schema change also forgets every plan by key and every editor's plan. Each table's next write then costs about a millisecond.
+- A schema change also forgets every plan by key and every editor's plan. Each table's next write must make them again.
 - A slow write opens two workspaces. The first could come from a pool.
 - More than 64 tables with checks or generated columns, all written by key, still make the node forget its plans.

@@ -16,7 +16,17 @@ A stress test had 8,000 connections make strict writes on one node. Its engine w
 
 ## Result
 
-One run of that test on a busy machine gave a p99 of 205 ms beside strict writes, and 189 beside plain ones. The engine was 41% busy. `cargo bench --bench stalls -- strict` measures the like.
+One run of that test on a busy machine gave a p99 of 205 ms beside strict writes, and 189 beside plain ones. The engine was 41% busy.
+
+`cargo bench --bench stalls -- strict --seconds 4` is harder. Each build ran once, on four cores of a busy machine and without link-time optimisation. The old one had 9,500 writers, and the new one 9,800.
+
+| The writers | a3abdb46: a peer's lag at p50 and p99, ms | Its engine | Now | Its engine |
+|---|---|---|---|---|
+| There are none | 49, 56 | 3% | 49, 53 | 3% |
+| All wait for a paused node | 57, 1,192 | 81% | 49, 55 | 12% |
+| Each writes again once it is confirmed | 2,645, 4,049 | 74% | 57, **616** | 27% |
+
+The last row still misses, and its cause is not traced. The engine is not the limit there.
 
 ## What is left
 

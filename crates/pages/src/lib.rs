@@ -35,4 +35,4 @@ pub use self::index_changes::IndexChange;
 pub use self::order::has_zero;
 pub use self::sort::{Sorted, Sorter, Sorting};
 pub use self::source::{Memory, Pages, PagesMut};
-pub use self::table::{Row, Rows, Table, Unsupported};
+pub use self::table::{Listing, Row, Rows, Table, Unsupported};

@@ -239,3 +239,28 @@ fn slow_queries_run_at_a_lower_priority_than_quick_ones() {
     };
     assert_eq!(niceness("slow reads"), (niceness("clients") + 5).min(19));
 }
+
+#[test]
+fn a_connection_answers_again_after_a_subscription_and_loses_nothing_that_was_sent_meanwhile() {
+    let (node, _dir) = start(&[]);
+    let mut client = Client::warm(&node, &query("SELECT 1"));
+    let answer = client.ask(&query("SELECT 2"));
+    for is_sent_at_once in [true, false] {
+        let subscribe = request("/v1/subscriptions", "", json!("SELECT id FROM items"));
+        let next = query("SELECT 2");
+        let (early, late) = next.split_at(if is_sent_at_once { next.len() } else { 0 });
+        let head = client.ask(&(subscribe + early)).head;
+        assert!(head.contains(&"transfer-encoding: chunked".into()), "{head:?}");
+        client.send(late);
+        let mut read_until = |end: &str| {
+            let mut lines = client.0.by_ref().lines().map(Result::unwrap);
+            assert!(lines.any(|line| line.starts_with(end)), "no line began with {end}");
+        };
+        node.http.write("INSERT INTO items VALUES (7, 0)").ok();
+        read_until(r#"{"change":["insert",1,[7]"#);
+        node.http.migrate("DROP TABLE items").ok();
+        [r#"{"error":"start over"#, "0", ""].into_iter().for_each(read_until);
+        assert_eq!(client.receive(), answer);
+        node.http.migrate(ITEMS).ok();
+    }
+}

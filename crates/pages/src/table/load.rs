@@ -1,5 +1,7 @@
 //! Makes a table's plan from what SQLite says of it.
 
+use std::collections::HashMap;
+
 use meshrow_schema::{IndexText, TableText, lexer, quote};
 use rusqlite::Connection;
 use rusqlite::limits::Limit;
@@ -32,35 +34,56 @@ type Result<T> = std::result::Result<T, Unsupported>;
 /// The type, name, root page and statement of a table, or of one of its indexes or triggers.
 type Object = (String, String, u32, Option<String>);
 
+/// A file's objects by their table's name, in lower case. No index leads to those of one table, so this
+/// spares each of many plans a scan. It holds until the schema changes.
+pub struct Listing(HashMap<String, Vec<Object>>);
+
+impl Listing {
+    pub fn read(conn: &Connection) -> Result<Self> {
+        let mut select = conn.prepare(
+            "SELECT lower(tbl_name), type, name, ifnull(rootpage, 0), sql FROM main.sqlite_schema",
+        )?;
+        let (mut rows, mut objects) = (select.query([])?, HashMap::<_, Vec<_>>::new());
+        while let Some(row) = rows.next()? {
+            let (table, kind, name, root, sql) = row.try_into()?;
+            objects.entry(table).or_default().push((kind, name, root, sql));
+        }
+        Ok(Self(objects))
+    }
+}
+
 impl Table {
     /// The plan of a table in the main database, whose pages must have no reserved bytes.
     pub fn load(conn: &Connection, name: &str) -> Result<Self> {
-        Self::load_as(conn, name, false)
+        Self::load_listed(conn, &Listing::read(conn)?, name, false)
     }
 
     /// The same for a table whose `INTEGER PRIMARY KEY` only numbers its rows, and must get no cell. It is
     /// keyed as if it had none.
     pub fn load_queue(conn: &Connection, name: &str) -> Result<Self> {
-        Self::load_as(conn, name, true)
+        Self::load_listed(conn, &Listing::read(conn)?, name, true)
     }
 
-    fn load_as(conn: &Connection, name: &str, is_queue: bool) -> Result<Self> {
-        // No index leads to these, so they are read in one scan.
-        let select = "SELECT type, name, ifnull(rootpage, 0), sql FROM main.sqlite_schema
-                      WHERE tbl_name = ? COLLATE NOCASE";
-        let objects: Vec<Object> = all(conn, select, name)?;
+    /// Either of those, by a listing of the present schema.
+    pub fn load_listed(
+        conn: &Connection,
+        listing: &Listing,
+        name: &str,
+        is_queue: bool,
+    ) -> Result<Self> {
+        let objects = listing.0.get(&name.to_ascii_lowercase()).ok_or("no such table")?;
         let table = objects.iter().find(|it| it.0 == "table" && it.2 > 1);
         let Some((_, _, root, Some(sql))) = table.cloned() else {
             return Err("no such table".into());
         };
         let text = TableText::of(&sql).ok_or("it has no column list")?;
-        refuse_hidden_work(conn, &objects, &sql)?;
+        refuse_hidden_work(conn, objects, &sql)?;
         let mut loader = Loader::new(conn, root)?;
         loader.add_columns(name, &text)?;
         if is_queue {
             loader.table.key.clear();
         }
-        loader.add_indexes(name, &objects, text.has_rowid)?;
+        loader.add_indexes(name, objects, text.has_rowid)?;
 
         let Loader { mut table, declared, expressions, .. } = loader;
         if !expressions.is_empty() {

@@ -9,7 +9,7 @@ mod load;
 
 use self::column::Column;
 use self::computed::{Computer, Group};
-pub use self::load::Unsupported;
+pub use self::load::{Listing, Unsupported};
 use crate::error::Parsed;
 use crate::record::{self, OwnedValues, ValueList, is_identical};
 use crate::{Entry, Kind, Outcome, Result, Tree, ValueRef};

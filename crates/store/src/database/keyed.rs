@@ -6,6 +6,9 @@ use super::{Database, Local, MANY_ROWS};
 use crate::sql::keyed::{Calculator, Keyed, MAX_REQUEST_BYTES, Source};
 use crate::{Error, Limits, Request, Result};
 
+/// How often one request may bring a few new texts before it runs.
+const MAX_LESSONS: usize = 8;
+
 impl Database {
     /// Gives nothing, having changed nothing, if SQLite must run the request.
     pub(super) fn run_by_key(
@@ -15,6 +18,9 @@ impl Database {
         limits: &Limits,
     ) -> Result<Option<Local>> {
         self.enter_batch()?;
+        if self.sandbox.triggers.are_full() {
+            self.learn_ahead(request);
+        }
         let Keyed { plans, unknown, bench, .. } = &mut self.keyed;
         let Some(planned) = plans.plan(request, &self.schema, MAX_REQUEST_BYTES, unknown) else {
             return Ok(None);
@@ -44,10 +50,24 @@ impl Database {
         self.adopt_rows(Local { alone_since, locks, ..local }, stamp, waits)
     }
 
-    /// SQLite has run the request that was last declined.
-    pub(super) fn learn_by_key(&mut self) {
+    /// Learns the texts of the request that was last declined, and says whether that gave a new plan.
+    pub(super) fn learn_by_key(&mut self) -> bool {
         let calculator = &mut Calculator { sandbox: &mut self.sandbox, conn: &self.conn };
-        self.lender.has_new_plans |= self.keyed.learn(&self.schema, calculator);
+        let has_learnt = self.keyed.learn(&self.schema, calculator);
+        self.lender.has_new_plans |= has_learnt;
+        has_learnt
+    }
+
+    /// Among hundreds of tables, a first run in SQLite costs many times what learning does, since its table
+    /// needs triggers.
+    fn learn_ahead(&mut self, request: &Request) {
+        for _ in 0..MAX_LESSONS {
+            let Keyed { plans, unknown, .. } = &mut self.keyed;
+            let is_known = plans.plan(request, &self.schema, MAX_REQUEST_BYTES, unknown).is_some();
+            if is_known || !self.learn_by_key() {
+                return;
+            }
+        }
     }
 
     /// How many of clients' transactions have run without SQLite's engine.

@@ -406,7 +406,7 @@ impl Database {
             return Ok(local);
         }
         let ran = self.run_client(stamp, limits, Some(request), |runner| runner.request(request));
-        ran.inspect(|_| self.learn_by_key())
+        ran.inspect(|_| _ = self.learn_by_key())
     }
 
     /// Takes in a transaction that ran in a [`Workspace`](crate::Workspace). Peers' changes since

@@ -83,6 +83,24 @@ fn statements_by_key_stay_learnt_however_many_tables_they_name() {
 }
 
 #[test]
+fn among_many_tables_a_transaction_by_key_needs_no_first_run_in_sqlite() {
+    let mut node = node();
+    for at in 0..TABLES {
+        node.write(at + 1, &[&format!("INSERT INTO t{at} SELECT 1, 0 WHERE true")]);
+    }
+    // It has every plan forgotten, and gives the first table another root.
+    node.migrate("DROP TABLE t0; CREATE TABLE u (k INTEGER PRIMARY KEY); CREATE TABLE t0 (k INTEGER PRIMARY KEY, v)");
+    let inserts = (0..30).map(|at| format!("INSERT INTO t{at} VALUES (2, {at})").into());
+    let (request, stamp) = (Request::Statements(Vec::from_iter(inserts).into()), node.stamp(1000));
+    let local = node.batch(|db| db.run_request(&request, stamp, &Limits::default())).unwrap();
+    assert_eq!((local.row_count, node.db.count_run_by_key()), (30, 1));
+    assert_eq!(
+        [node.rows("t0"), node.rows("u"), node.rows("t29")].concat(),
+        ["2 0", "1 0", "2 29"]
+    );
+}
+
+#[test]
 fn tables_that_lose_their_triggers_to_others_get_them_back() {
     let mut node = node();
     for time in 0..2 * TABLES {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use meshrow_core::threshold::{self, Threshold};
-use meshrow_pages::{Editor, Indexes, Outcome, Sorting, Table, ValueRef};
+use meshrow_pages::{Editor, Indexes, Listing, Outcome, Sorting, Table, Unsupported, ValueRef};
 use rusqlite::Connection;
 
 use crate::durable::Unshown;
@@ -91,6 +91,8 @@ struct State {
     /// Whether they are being left for later.
     are_indexes_last: bool,
     own: [Plan; 3],
+    /// With the count of schema changes at which it was read.
+    listing: Option<(u64, Listing)>,
 }
 
 fn run(statement: &mut Prepared) -> Result<()> {
@@ -123,12 +125,26 @@ impl State {
     fn renew(&mut self, plan: &mut Plan, conn: &Connection, name: &str) -> Result<()> {
         if self.schema_changes() != plan.made_at {
             self.end_sql()?;
-            let table = if plan.is_queue { Table::load_queue } else { Table::load }(conn, name);
+            let table = self.load(conn, name, plan.is_queue);
             let table =
                 table.inspect_err(|why| tracing::debug!("{name} is written through SQL: {why}"));
             (plan.made_at, plan.table) = (self.schema_changes(), table.ok());
         }
         Ok(())
+    }
+
+    fn load(
+        &mut self,
+        conn: &Connection,
+        name: &str,
+        is_queue: bool,
+    ) -> Result<Table, Unsupported> {
+        let now = self.schema_changes();
+        let kept = self.listing.take().filter(|(read_at, _)| Some(*read_at) == now);
+        let listing = kept.map_or_else(|| Listing::read(conn), |(_, listing)| Ok(listing))?;
+        let table = Table::load_listed(conn, &listing, name, is_queue);
+        self.listing = now.map(|now| (now, listing));
+        table
     }
 
     /// `None` if nothing is edited directly.
@@ -189,6 +205,7 @@ impl Direct {
             scratch: None,
             are_indexes_last: false,
             own,
+            listing: None,
         };
         Ok(Self(Joint::new(state)))
     }
@@ -238,6 +255,16 @@ impl Direct {
     /// Makes the plan of the table with this name again, if the schema has changed.
     pub fn renew(&self, (conn, name): (&Connection, &str), plan: &mut Plan) -> Result<()> {
         self.0.lock().renew(plan, conn, name)
+    }
+
+    /// A plan for others to keep. No transaction of SQLite's may be open.
+    pub fn load(&self, conn: &Connection, name: &str) -> Option<Table> {
+        self.0.lock().load(conn, name, false).ok()
+    }
+
+    /// Call it whenever the tables' plans are dropped, as they are for another file.
+    pub fn forget_listing(&self) {
+        self.0.lock().listing = None;
     }
 
     /// Lends the pages for edits of any size, with the plan of the table of runs. Gives `None` if SQL must do the work.

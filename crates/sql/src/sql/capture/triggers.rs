@@ -61,6 +61,11 @@ impl Triggers {
             .then(|| self.tentative.entry(layout.id).or_insert_with(ddl).clone())
     }
 
+    /// Whether another table's would take the place of older ones.
+    pub fn are_full(&self) -> bool {
+        self.order.len() >= MAX_TABLES
+    }
+
     /// Between transactions, makes again the triggers that a rollback has removed. Such a rollback has
     /// SQLite read its whole schema again, so a table must not suffer that at each failing statement.
     pub fn settle(&mut self, conn: &Connection) -> Result<()> {

@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{EffectReader, Op};
-use meshrow_pages::Table;
 
 use self::changed::Changed;
 use self::waiting::Waiting;
@@ -123,7 +122,7 @@ impl Database {
         terrain.tables.retain(|id, _| self.keyed.bench.rules.contains_key(id));
         for (id, rules) in &self.keyed.bench.rules {
             if let Entry::Vacant(place) = terrain.tables.entry(*id)
-                && let Ok(table) = Table::load(&self.conn, &rules.layout.name)
+                && let Some(table) = self.direct.load(&self.conn, &rules.layout.name)
             {
                 place.insert(Arc::new(table));
             }

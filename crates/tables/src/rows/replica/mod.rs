@@ -60,6 +60,7 @@ impl Replica {
     }
 
     pub fn set_layouts(&mut self, layouts: &[Arc<Layout>], last_table_id: TableId) {
+        self.direct.forget_listing();
         self.layouts = Arc::new(Layouts::new(layouts, last_table_id));
         self.tables = layouts
             .iter()
@@ -68,7 +69,10 @@ impl Replica {
     }
 
     pub fn set_checked(&mut self, is_checked: bool) {
-        self.tables.values_mut().for_each(|table| table.is_checked = is_checked);
+        // All tables have the same, and most writes leave it.
+        if self.tables.values().next().is_some_and(|table| table.is_checked != is_checked) {
+            self.tables.values_mut().for_each(|table| table.is_checked = is_checked);
+        }
     }
 
     pub fn layout(&self, id: TableId) -> Option<&Layout> {

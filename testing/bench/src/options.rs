@@ -127,6 +127,9 @@ pub struct Options {
     /// Make all of the workload's writes on these nodes
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     pub write_on: Vec<String>,
+    /// Give the writing nodes equal shares of the rows, and no strict writes. Only deploys stay with their service's node
+    #[arg(long)]
+    pub write_evenly: bool,
     /// Make no write strict
     #[arg(long)]
     pub no_strict: bool,

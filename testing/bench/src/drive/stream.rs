@@ -55,6 +55,7 @@ impl Stream {
         let config = WriteConfig {
             bursts: bursts.collect(),
             extra_bulk_edits: options.bulk_at.iter().map(|&at| options.offset(at)).collect(),
+            traffic: if options.write_evenly { Traffic::Conflicts } else { Traffic::Usual },
             ..WriteConfig::new(run.seed, options.rate)
         };
         Self::new(run, Source::Workload, Duration::ZERO..Duration::MAX, config)
@@ -101,8 +102,24 @@ impl Stream {
         let last = self.during.end.min(run.end());
         let writes = run.data.writes(self.config.clone());
         let writes = writes.take_while(move |write| self.during.start + write.due <= last);
+        let is_even = run.options.write_evenly && self.source == Source::Workload;
+        let mut shares = is_even.then(|| vec![0; run.writers.len()]);
+        let writes = writes.map(move |mut write| {
+            shares.iter_mut().for_each(|shares| deal(&mut write, shares));
+            write
+        });
         writes.enumerate().skip(lane).step_by(lanes).map(prepare)
     }
+}
+
+/// Moves a write to the writer that has had the fewest rows. Two nodes' deploys of one service would leave both
+/// new ones, so those stay.
+fn deal(write: &mut Write, shares: &mut [usize]) {
+    write.node = match write.kind() {
+        WriteKind::Deploy => write.node % shares.len(),
+        _ => (0..shares.len()).min_by_key(|at| shares[*at]).expect("some node writes"),
+    };
+    shares[write.node] += write.rows();
 }
 
 #[derive(Clone)]
@@ -137,5 +154,27 @@ impl Prepared {
             }
             _ => self,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshrow_workload::{Dataset, Host};
+
+    use super::*;
+
+    #[test]
+    fn dealing_evens_out_the_busy_node_and_moves_no_deploy() {
+        let host = |n| Host { name: format!("n{n}"), region: "iad".into() };
+        let data = Dataset::new(1, 100_000, (0..5).map(host).collect());
+        let config = WriteConfig { traffic: Traffic::Conflicts, ..WriteConfig::new(1, 6000.0) };
+        let (mut shares, mut rows) = ([0; 4], [0; 4]);
+        for mut write in meshrow_workload::Writes::new(&data, config).take(50_000) {
+            let owner = write.node % 4;
+            deal(&mut write, &mut shares);
+            assert!(write.kind() != WriteKind::Deploy || write.node == owner);
+            rows[write.node] += write.rows();
+        }
+        assert!(rows.iter().all(|it| it.abs_diff(rows[0]) < rows[0] / 8), "{rows:?}");
     }
 }

@@ -96,6 +96,7 @@ def main() -> int:
         f"--sample-every 100 --settle 300 --observe {observed} "
         f"--write-on {','.join(f'n{it}' for it in writers)}"
     )
+    flags += ["--write-evenly"] if shape == "peer" else []
     Path(keep).mkdir(parents=True, exist_ok=True)
     report, log = Path(keep, "report.json"), Path(keep, "log")
     with report.open("w") as out, log.open("w") as errors:

@@ -1,6 +1,6 @@
 //! Works out a transaction on its client's thread, from the pages of the last commit that shows.
 //!
-//! The writer [takes the outcome](crate::Database::take_evaluation) only if nothing that it read has changed
+//! The writer takes the outcome only if nothing that it read has changed
 //! since. So the results are those of a run at the writer's turn.
 
 use std::cell::RefCell;

@@ -62,7 +62,11 @@ impl Outcomes {
         key: &Key,
     ) -> Result<Option<Result<Outcome, ApiError>>> {
         if catalog.table(OUTCOMES).is_none_or(|it| it.columns.len() != 3) {
-            return Ok(None);
+            // A node of 0.5.0 takes a linearizable table's stored form, and does not add this one.
+            let is_needed = catalog.tables.iter().any(|it| it.is_linearizable());
+            let why =
+                format!("cannot be remembered without {OUTCOMES}, which any schema change adds");
+            return Ok(is_needed.then(|| Err(conflict(&why))));
         }
         let select = "SELECT CAST(outcome AS BLOB) FROM meshrow_outcomes WHERE key = ?";
         let saved = match self.pending.get(&key.name) {
@@ -158,6 +162,17 @@ mod tests {
 
     use super::*;
     use crate::sql::forwarded::Json;
+
+    #[test]
+    fn a_key_is_refused_while_there_is_no_table_to_remember_it_in() {
+        let table = "CREATE TABLE t (k INT PRIMARY KEY) WITH (consistency = 'linearizable')";
+        let mut catalog = Catalog::from_ddl(&[table]).unwrap();
+        catalog.tables.retain(|it| it.name != OUTCOMES);
+        let conn = Connection::open_in_memory().unwrap();
+        let key = Key { name: [0; 16], statements: [0; 8], made: None };
+        let found = Outcomes::default().find(&conn, &catalog, &key).unwrap();
+        assert_eq!(found.unwrap().unwrap_err().code, Code::Conflict);
+    }
 
     #[test]
     fn a_key_that_may_have_been_dropped_is_refused_whatever_the_oldest_kept_key_carries() {

@@ -1,6 +1,7 @@
 //! The queue of recently written versions: a blob for each commit, and an index of them in memory.
 
 mod date;
+mod sorted;
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -17,11 +18,10 @@ use meshrow_core::rows::{RowVersions, ValueRef, take_varint};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef::{Blob, Integer};
 
+pub(super) use self::sorted::{Ordered, Place, Sorted};
 use super::damaged;
 use crate::budget::free_disk;
-use crate::file::mapped;
 use crate::rows::direct::{Direct, Own};
-use crate::rows::key;
 use crate::rows::prepared::Prepared;
 use crate::{Result, Spool};
 
@@ -33,14 +33,12 @@ const WARMED: usize = 32;
 const WARMED_BYTES: usize = 8 << 10;
 /// With less of the disk free, the queue is read into memory, so that opening a file takes no room.
 const ROOM_TO_SPOOL: u64 = 256 << 20;
-/// Entries in key order lie all over memory, so each is fetched this many steps early.
-const READ_AHEAD: usize = 8;
 
 /// Entries that were written together.
 pub(super) struct Chunk {
     newest: Micros,
     bytes: Bytes,
-    /// Each entry is then confirmed whenever it is looked at.
+    /// To confirm one entry costs as much as to confirm forty. So a pass over many confirms them at its end.
     is_mapped: bool,
 }
 
@@ -84,16 +82,7 @@ impl Chunk {
         self.bytes.len()
     }
 
-    fn key(&self, offset: u32) -> Option<&[u8]> {
-        if self.is_mapped {
-            return self.entry(offset).map(|it| it.0);
-        }
-        let mut rest = self.bytes.get(offset as usize..)?;
-        let len = take_varint(&mut rest)? as usize;
-        rest.get(..len)
-    }
-
-    fn entry(&self, offset: u32) -> Option<(&[u8], &[u8], u32)> {
+    fn confirmed_entry(&self, offset: u32) -> Option<(&[u8], &[u8], u32)> {
         let found = entry(&self.bytes, offset);
         if self.is_mapped {
             confirm(self.bytes.get(offset as usize..found.map_or(self.len(), |it| it.2 as usize))?);
@@ -101,8 +90,16 @@ impl Chunk {
         found
     }
 
+    fn confirm(&self) {
+        if self.is_mapped {
+            confirm(&self.bytes);
+        }
+    }
+
+    /// Only as a hint, since they are not confirmed.
     fn keys_from(&self, offset: u32) -> impl Iterator<Item = &[u8]> {
-        std::iter::successors(self.entry(offset), |last| self.entry(last.2)).map(|it| it.0)
+        let next = |last: &(_, _, u32)| entry(&self.bytes, last.2);
+        std::iter::successors(entry(&self.bytes, offset), next).map(|it| it.0)
     }
 }
 
@@ -124,7 +121,7 @@ impl Chunks {
 
     fn entry(&self, slot: &Slot) -> (&[u8], &[u8]) {
         let (key, versions, _) =
-            self.of(slot).entry(slot.offset).expect("it was read when it was indexed");
+            self.of(slot).confirmed_entry(slot.offset).expect("it was read when it was indexed");
         (key, versions)
     }
 
@@ -154,8 +151,8 @@ impl Queue {
     /// A key's encoded versions.
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
         let (shard, hash) = self.locate(key);
-        let is_it = |slot: &Slot| slot.hash == hash && self.chunks.entry(slot).0 == key;
-        self.shards[shard].find(widen(hash), is_it).map(|slot| self.chunks.entry(slot).1)
+        let slots = self.shards[shard].iter_hash(widen(hash)).filter(|slot| slot.hash == hash);
+        slots.map(|slot| self.chunks.entry(slot)).find(|it| it.0 == key).map(|it| it.1)
     }
 
     /// Starts to load what [`get`](Self::get) will need for these keys. No step waits for another key's, so
@@ -177,6 +174,19 @@ impl Queue {
         slots
     }
 
+    /// Takes a file's whole queue.
+    fn of(first_id: i64, chunks: Vec<Chunk>) -> Result<Self> {
+        let (mut queue, is_mapped) = (Self::default(), chunks.iter().any(|it| it.is_mapped));
+        queue.chunks.first_id = first_id;
+        let indexed =
+            chunks.into_iter().try_for_each(|it| queue.index(Chunk { is_mapped: false, ..it }));
+        for chunk in &mut queue.chunks.queue {
+            chunk.is_mapped = is_mapped;
+            chunk.confirm();
+        }
+        indexed.map(|()| queue)
+    }
+
     fn index(&mut self, chunk: Chunk) -> Result<()> {
         let (id, at, len) = (self.chunks.next_id(), self.chunks.queue.len(), chunk.bytes.len());
         self.chunks.bytes += len + size_of::<Chunk>();
@@ -187,7 +197,8 @@ impl Queue {
             if turns.next() == Some(0) && len > WARMED_BYTES {
                 self.warm(self.chunks.queue[at].keys_from(offset));
             }
-            let (key, versions, next) = self.chunks.queue[at].entry(offset).ok_or_else(damaged)?;
+            let (key, versions, next) =
+                self.chunks.queue[at].confirmed_entry(offset).ok_or_else(damaged)?;
             let (shard, hash) = self.locate(key);
             let slot = Slot { hash, chunk: id as u32, offset };
             let is_it = |slot: &Slot| slot.hash == hash && self.chunks.entry(slot).0 == key;
@@ -212,7 +223,7 @@ impl Queue {
         self.chunks.first_id += 1;
         self.chunks.bytes -= chunk.bytes.len() + size_of::<Chunk>();
         let mut turns = (0..WARMED).cycle();
-        while let Some((key, versions, next)) = chunk.entry(offset) {
+        while let Some((key, versions, next)) = entry(&chunk.bytes, offset) {
             if turns.next() == Some(0) {
                 self.warm_slots(chunk.keys_from(offset));
             }
@@ -224,22 +235,20 @@ impl Queue {
             visit(offset, latest.is_ok());
             offset = next;
         }
+        chunk.confirm();
         Some(chunk)
     }
 }
 
 impl Recent {
     pub fn open(conn: &Connection, direct: &Direct) -> Result<Self> {
-        let mut recent = Self {
-            queue: Queue::default(),
+        let (first_id, chunks) = read_chunks(conn)?;
+        Ok(Self {
+            queue: Queue::of(first_id, chunks)?,
             direct: direct.clone(),
             insert: Prepared::new(conn, "INSERT INTO _meshrow_recent VALUES (?, ?, ?)")?,
             delete: Prepared::new(conn, "DELETE FROM _meshrow_recent WHERE id = ?")?,
-        };
-        let (first_id, chunks) = read_chunks(conn)?;
-        recent.queue.chunks.first_id = first_id;
-        chunks.into_iter().try_for_each(|chunk| recent.queue.index(chunk))?;
-        Ok(recent)
+        })
     }
 
     /// Frees the memory, and leaves the file alone.
@@ -303,9 +312,7 @@ impl Recent {
 fn read_chunks(conn: &Connection) -> Result<(i64, Vec<Chunk>)> {
     let mut select = Prepared::new(conn, "SELECT * FROM _meshrow_recent ORDER BY id")?;
     let mut run = select.run([])?;
-    // A snapshot's merge has three files open, so what is already there stays off the heap.
-    let dir = conn.path().and_then(|path| Path::new(path).parent()).unwrap_or(Path::new("."));
-    let mut spool = (free_disk(dir) >= ROOM_TO_SPOOL).then(|| Spool::new(dir));
+    let mut spool = spool_beside(conn);
     let (mut heap, mut found, mut first_id) = (Vec::new(), Vec::new(), 0);
     while run.step()? {
         let [id, newest, entries] = [0, 1, 2].map(|column| run.get(column).identity());
@@ -327,98 +334,8 @@ fn read_chunks(conn: &Connection) -> Result<(i64, Vec<Chunk>)> {
     Ok((first_id, found.into_iter().map(chunk).collect()))
 }
 
-/// The last entry of each key in some chunks, in key order.
-#[derive(Default)]
-pub(super) struct Sorted {
-    chunks: Vec<Chunk>,
-    /// Each a chunk's number and an offset. The next is last.
-    places: Vec<(u32, u32)>,
-}
-
-impl Sorted {
-    /// The whole queue of a file.
-    pub fn read(conn: &Connection) -> Result<Self> {
-        let (sorted, is_whole) = Self::of_all(read_chunks(conn)?.1);
-        is_whole.then_some(sorted).ok_or_else(damaged)
-    }
-
-    /// What a damaged file's queue has before its first fault, and after its last.
-    pub fn readable(conn: &Connection) -> Self {
-        let mut chunks = std::collections::BTreeMap::new();
-        for sql in [
-            "SELECT * FROM _meshrow_recent ORDER BY id",
-            "SELECT * FROM _meshrow_recent ORDER BY id DESC",
-        ] {
-            let Ok(mut select) = Prepared::new(conn, sql) else { continue };
-            let Ok(mut run) = select.run([]) else { continue };
-            while let Ok(true) = run.step() {
-                let [id, newest, entries] = [0, 1, 2].map(|column| run.get(column).identity());
-                chunks.insert(id.1, Chunk::new(newest.1, entries.2));
-            }
-        }
-        Self::of_all(chunks.into_values().collect()).0
-    }
-
-    /// Also says whether every entry could be read.
-    fn of_all(chunks: Vec<Chunk>) -> (Self, bool) {
-        let (mut places, mut is_whole) = (Vec::new(), true);
-        for (chunk, number) in chunks.iter().zip(0..) {
-            let mut offset = 0;
-            while (offset as usize) < chunk.len()
-                && let Some((_, _, next)) = chunk.entry(offset)
-            {
-                places.push((number, std::mem::replace(&mut offset, next)));
-            }
-            is_whole &= offset as usize >= chunk.len();
-        }
-        (Self::new(chunks, places), is_whole)
-    }
-
-    fn new(chunks: Vec<Chunk>, places: Vec<(u32, u32)>) -> Self {
-        let key =
-            |(chunk, offset): (u32, u32)| chunks[chunk as usize].key(offset).unwrap_or_default();
-        // Most comparisons then touch no chunk, which would miss the processor's cache.
-        let prefixed = |place| {
-            let prefix = key::prefix(key(place));
-            (((prefix >> 64) as u64, prefix as u64), place)
-        };
-        let mut all: Vec<_> = places.into_iter().map(prefixed).collect();
-        all.sort_unstable_by(|a, b| b.cmp(a));
-        let (mut places, mut fetched, mut done) = (Vec::new(), 0, 0);
-        let mut ties = Vec::new();
-        for group in all.chunk_by(|a, b| a.0 == b.0) {
-            done += group.len();
-            if let [(_, only)] = group {
-                places.push(*only);
-                continue;
-            }
-            let ahead = fetched.max(done - group.len())..all.len().min(done + 4 * READ_AHEAD);
-            fetched = ahead.end;
-            all[ahead].iter().for_each(|(_, place)| prefetch(&chunks, *place));
-            ties.clear();
-            ties.extend(group.iter().map(|(_, place)| (key(*place), *place)));
-            // The sort is stable, so each key's latest entry stays first.
-            ties.sort_by(|a, b| b.0.cmp(a.0));
-            ties.dedup_by_key(|tie| tie.0);
-            places.extend(ties.iter().map(|tie| tie.1));
-        }
-        Self { chunks, places }
-    }
-
-    /// The key and encoded versions here, or `None` past the end.
-    pub fn entry(&self) -> Option<(&[u8], &[u8])> {
-        let &(chunk, offset) = self.places.last()?;
-        self.chunks[chunk as usize].entry(offset).map(|(key, versions, _)| (key, versions))
-    }
-
-    pub fn advance(&mut self) {
-        self.places.pop();
-        if let Some(place) = self.places.iter().nth_back(READ_AHEAD) {
-            prefetch(&self.chunks, *place);
-        }
-    }
-}
-
-fn prefetch(chunks: &[Chunk], (chunk, offset): (u32, u32)) {
-    mapped::prefetch_at(chunks[chunk as usize].bytes[offset as usize..].as_ptr(), 64);
+/// A snapshot's merge has three files open, so what is already there stays off the heap.
+fn spool_beside(conn: &Connection) -> Option<Spool> {
+    let dir = conn.path().and_then(|path| Path::new(path).parent()).unwrap_or(Path::new("."));
+    (free_disk(dir) >= ROOM_TO_SPOOL).then(|| Spool::new(dir))
 }

@@ -5,7 +5,7 @@ use meshrow_core::rows::RowVersions;
 use rusqlite::Connection;
 
 use super::blocks::{Blocks, Cursor, Named, is_expired};
-use super::recent::Sorted;
+use super::recent::{Ordered, Place};
 use super::{damaged, spilled};
 use crate::Result;
 use crate::rows::key;
@@ -51,19 +51,20 @@ impl Joined {
 
     /// The next key and its encoded versions.
     pub fn next(&mut self, blocks: &mut Blocks) -> Result<Option<(&[u8], &[u8])>> {
-        self.next_under(blocks, &mut Sorted::default())
+        self.next_under(blocks, &mut Place::default())
     }
 
     /// The same with one more layer on top.
     fn next_under(
         &mut self,
         blocks: &mut Blocks,
-        top: &mut Sorted,
+        top: &mut Place,
     ) -> Result<Option<(&[u8], &[u8])>> {
         loop {
-            let of_top = top.entry().map(|(key, _)| (key::prefix(key), key));
             let of_runs = self.order.last().and_then(|at| self.layers[*at].cursor.place());
-            let Some((_, key)) = of_runs.into_iter().chain(of_top).min() else { return Ok(None) };
+            let Some((_, key)) = of_runs.into_iter().chain(top.place()).min() else {
+                return Ok(None);
+            };
             key.clone_into(&mut self.key);
             self.gather(blocks, top)?;
             if !self.versions.is_empty() {
@@ -73,11 +74,11 @@ impl Joined {
     }
 
     /// Joins what the layers have of `key` in `versions`, and moves past it. They stay empty if all has expired.
-    fn gather(&mut self, blocks: &mut Blocks, top: &mut Sorted) -> Result<()> {
+    fn gather(&mut self, blocks: &mut Blocks, top: &mut Place) -> Result<()> {
         let (place, [whole, older]) = ((key::prefix(&self.key), &self.key[..]), &mut self.decoded);
         self.versions.clear();
-        if let Some((_, versions)) = top.entry().filter(|(key, _)| *key == place.1) {
-            self.versions.extend_from_slice(versions);
+        if top.place() == Some(place) {
+            self.versions.extend_from_slice(top.versions());
             top.advance();
         }
         let mut is_joined = false;
@@ -133,16 +134,21 @@ fn reorder(order: &mut Vec<usize>, layers: &[Layer]) {
 pub(crate) struct Scan {
     blocks: Blocks,
     runs: Joined,
-    recent: Sorted,
+    recent: Place,
 }
 
 impl Scan {
     /// The file must not change meanwhile, as `conn` sees it.
     pub fn open(conn: &Connection) -> Result<Self> {
+        Self::with_queue(conn, Ordered::read(conn)?)
+    }
+
+    /// The same, for a file whose queue has been read.
+    pub fn with_queue(conn: &Connection, queue: Ordered) -> Result<Self> {
         let mut blocks = Blocks::open(conn)?;
         let runs = spilled::read_runs(conn)?;
         let runs = Joined::open(&mut blocks, spilled::layers(runs.iter()), &[])?;
-        Ok(Self { blocks, runs, recent: Sorted::read(conn)? })
+        Ok(Self { blocks, runs, recent: queue.start() })
     }
 
     /// The same for a damaged file, without the runs and the recent entries that cannot be read.
@@ -156,7 +162,7 @@ impl Scan {
         Ok(Self {
             blocks,
             runs: Joined { is_damaged: true, ..runs },
-            recent: Sorted::readable(conn),
+            recent: Ordered::readable(conn)?.start(),
         })
     }
 
@@ -170,12 +176,10 @@ impl Scan {
         self.runs.next_under(&mut self.blocks, &mut self.recent)
     }
 
-    /// The whole encoded versions of a key that lies after all so far. It joins none that it passes.
-    pub fn find(&mut self, key: &[u8]) -> Result<Option<&[u8]>> {
+    /// Moves on to the first key at or after this one. It joins none that it passes.
+    pub fn skip_to(&mut self, key: &[u8]) -> Result<()> {
         let place = (key::prefix(key), key);
-        while self.recent.entry().is_some_and(|(here, _)| here < key) {
-            self.recent.advance();
-        }
+        self.recent.skip_to(place);
         let Joined { layers, order, .. } = &mut self.runs;
         while let Some(Layer { cursor, .. }) = order.last().map(|at| &mut layers[*at])
             && cursor.place() < Some(place)
@@ -183,6 +187,12 @@ impl Scan {
             cursor.skip_to(&mut self.blocks, place)?;
             reorder(order, layers);
         }
+        Ok(())
+    }
+
+    /// The whole encoded versions of a key that lies after all so far.
+    pub fn find(&mut self, key: &[u8]) -> Result<Option<&[u8]>> {
+        self.skip_to(key)?;
         key.clone_into(&mut self.runs.key);
         self.runs.gather(&mut self.blocks, &mut self.recent)?;
         Ok(Some(&self.runs.versions[..]).filter(|versions| !versions.is_empty()))

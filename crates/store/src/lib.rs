@@ -51,9 +51,10 @@ pub use meshrow_sql::{
 };
 use meshrow_sql::{read, sql, workspace};
 pub use meshrow_tables::{
-    Bound, Frozen, Judge, Ranges, Source, Verdicts, View, bound, digest, for_each_readable,
-    for_each_remembered, hash_row, key_bytes, key_bytes_under, max_value_bytes, owned, pruned_in,
-    rows_in_lanes, rows_through_sql, set_direct_apply, usual_lanes, write_changes,
+    Bound, ChangeReader, END_OF_CHANGES, Frozen, Judge, Part, Ranges, Source, Stretches, Verdicts,
+    View, bound, digest, for_each_readable, for_each_remembered, hash_row, key_bytes,
+    key_bytes_under, max_value_bytes, owned, pruned_in, rows_in_lanes, rows_through_sql,
+    set_direct_apply, usual_lanes, write_changes,
 };
 use meshrow_tables::{rows, versions};
 pub use meshrow_values::clock;

@@ -13,7 +13,8 @@ pub mod rows;
 pub mod versions;
 
 pub use changes::{
-    Frozen, Judge, Source, Verdicts, for_each_readable, for_each_remembered, write_changes,
+    ChangeReader, END_OF_CHANGES, Frozen, Judge, Part, Source, Stretches, Verdicts,
+    for_each_readable, for_each_remembered, write_changes,
 };
 use meshrow_budget::{Spool, budget};
 use meshrow_file::{Error, PageSnapshot, Result, durable, error, file, forks, integrity, pager};

@@ -16,7 +16,7 @@ use meshrow_store::{Frozen, SchemaHistory};
 
 use super::chunk_spool::{ChunkSpool, Packer, Unpacker};
 use super::moment::Moment;
-use super::{Context, Input, make, receive};
+use super::{Context, Input, difference, make, receive};
 use crate::Error;
 use crate::client::replies::listed;
 
@@ -56,7 +56,7 @@ pub fn make(
         listed::write_none(&mut out)?;
     }
     SchemaHistory::of(&file)?.write_to(&mut out)?;
-    meshrow_store::write_changes(&file, |stamp| !held.holds(stamp), &mut out)?;
+    difference::read_out(&file, |stamp| !held.holds(stamp), &mut out)?;
     let megabytes = out.finish()? / 1_000_000;
     tracing::info!(
         "made snapshot {id:016x}, {megabytes} MB of changes, in {:.1?}",

@@ -1,22 +1,60 @@
-//! Merges what one file has and another lacks, from a stream of its changes.
+//! Reads out what one file has and another lacks, and merges that stream of changes.
 
-use std::io::Read;
+use std::io::{self, Read, Write};
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc;
-use std::thread::{self, Scope, ScopedJoinHandle};
+use std::thread;
 
 use meshrow_core::fleet_state::FleetState;
-use meshrow_store::{Database, Frozen, Judge, Merge};
+use meshrow_core::ids::HlcTimestamp;
+use meshrow_store::{
+    ChangeReader, Database, END_OF_CHANGES, Frozen, Judge, Merge, Part, Stretches,
+};
 
 use super::changes::{ChunkReader, ChunkWriter};
 use super::chunk_spool::ChunkSpool;
+use super::in_order::{Crew, met_a_bug};
+use super::load::cores;
 use crate::{Directory, Error};
 
 /// How many parts' verdicts may wait to be written. Each has about 1 MB.
 const VERDICTS_AHEAD: usize = 8;
+/// A stretch of narrow rows has about five parts, of 128 KiB each.
+const PARTS_AHEAD: usize = 8;
+/// More would only wait for the one thread that writes the verdicts.
+const MOST_THREADS: usize = 3;
 
-/// Merges the changes into a file that holds `held`, and gives a fork of it that has them. One thread
-/// judges them against the file as it was, while this one writes.
+/// For reading changes out, and as many again for judging them. A node may do both at once.
+fn threads() -> usize {
+    (cores() / 2).clamp(1, MOST_THREADS)
+}
+
+/// Writes the file's changes that are `wanted`. Other threads read them out, while this one feeds `out`.
+pub fn read_out(
+    file: &Frozen,
+    wanted: impl Fn(HlcTimestamp) -> bool + Sync,
+    out: &mut impl Write,
+) -> Result<(), Error> {
+    let (stretches, open, threads) = (Stretches::of(file)?, file.opener(), threads());
+    let mut numbers = 0..stretches.count();
+    Crew { name: "snapshot-read", threads, jobs_ahead: threads, yields_ahead: PARTS_AHEAD }.run(
+        || Ok(numbers.next()),
+        |jobs| {
+            let file = open()?;
+            let mut reader = ChangeReader::new(&file, &stretches)?;
+            jobs.work(|stretch, give| {
+                let unwanted = || io::Error::from(io::ErrorKind::BrokenPipe).into();
+                let send = |part| give(part).then_some(()).ok_or_else(unwanted);
+                Ok(reader.read(&file, stretch, &wanted, send)?)
+            })
+        },
+        |part| Ok(out.write_all(&part)?),
+    )?;
+    Ok(out.write_all(&END_OF_CHANGES)?)
+}
+
+/// Merges the changes into a file that holds `held`, and gives a fork of it that has them. Other threads
+/// judge them against the file as it was, while this one writes.
 pub fn merge(
     mut changes: impl Read + Send,
     mut file: Database,
@@ -25,20 +63,20 @@ pub fn merge(
     file.make_room_to_merge()?;
     let (original, mut db) = file.freeze()?;
     super::memory::give_back();
-    let held = held.times();
+    let (held, open, threads) = (held.times(), original.opener(), threads());
     let (lacks, mut merge) = (|stamp| !held.holds(stamp), Merge::begin(&mut db)?);
-    thread::scope(|scope| {
-        let (out, settled) = mpsc::sync_channel(VERDICTS_AHEAD);
-        let judging = spawn(scope, "snapshot-judge", move || {
-            let mut judge = Judge::new(&original)?;
-            while let Some(verdicts) = judge.next(&original, &mut changes, lacks)?
-                && out.send(verdicts).is_ok()
-            {}
-            Ok(())
-        })?;
-        settled.into_iter().try_for_each(|verdicts| merge.carry_out(&mut db, &verdicts))?;
-        join(judging)
-    })?;
+    Crew { name: "snapshot-judge", threads, jobs_ahead: VERDICTS_AHEAD, yields_ahead: 1 }.run(
+        || Ok(Part::read(&mut changes)?),
+        |jobs| {
+            let file = open()?;
+            let mut judge = Judge::new(&file)?;
+            jobs.work(|part, give| {
+                give(judge.settle_part(&file, &part, lacks)?);
+                Ok(())
+            })
+        },
+        |verdicts| Ok(merge.carry_out(&mut db, &verdicts)?),
+    )?;
     super::memory::give_back();
     merge.finish(&mut db)?;
     Ok(db)
@@ -56,30 +94,15 @@ pub fn with_changes_of<T>(
     let chunk_spool = &ChunkSpool::new(&dir.scratch())?;
     thread::scope(|scope| {
         let (shelved, arrivals) = mpsc::channel();
-        let reading = spawn(scope, "snapshot-read", move || {
+        let thread = thread::Builder::new().name("snapshot-make".into());
+        let thread = thread.stack_size(meshrow_store::budget::STACK_BYTES);
+        let reading = thread.spawn_scoped(scope, move || {
             let mut out = ChunkWriter::new(0, chunk_spool, cancel, |_, _| _ = shelved.send(()))?;
-            meshrow_store::write_changes(&file, |stamp| !other.holds(stamp), &mut out)?;
+            read_out(&file, |stamp| !other.holds(stamp), &mut out)?;
             super::memory::give_back();
-            Ok(out.finish().map(drop)?)
+            Ok::<_, Error>(out.finish().map(drop)?)
         })?;
         let taken = take(ChunkReader::new(0, chunk_spool, cancel, arrivals)?);
-        join(reading).and(taken)
+        reading.join().map_err(|_| met_a_bug())?.and(taken)
     })
-}
-
-type Work<'scope> = ScopedJoinHandle<'scope, Result<(), Error>>;
-
-fn spawn<'scope>(
-    scope: &'scope Scope<'scope, '_>,
-    name: &str,
-    work: impl FnOnce() -> Result<(), Error> + Send + 'scope,
-) -> Result<Work<'scope>, Error> {
-    Ok(thread::Builder::new()
-        .name(name.into())
-        .stack_size(meshrow_store::budget::STACK_BYTES)
-        .spawn_scoped(scope, work)?)
-}
-
-fn join(work: Work) -> Result<(), Error> {
-    work.join().map_err(|_| Error::Storage("the merge met a bug".into()))?
 }

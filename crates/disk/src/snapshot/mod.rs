@@ -6,6 +6,7 @@ mod chunk_spool;
 pub(crate) mod compact;
 mod difference;
 pub(crate) mod head_start;
+mod in_order;
 mod inbound;
 pub(crate) mod install;
 mod leftover;

@@ -3,8 +3,8 @@
 use std::os::unix::fs::MetadataExt;
 
 use meshrow_store::{
-    Database, Exposure, Frozen, Judge, Merge, Result, SchemaHistory, StagedFile, fork,
-    rows_through_sql, write_changes,
+    ChangeReader, Database, END_OF_CHANGES, Exposure, Frozen, Judge, Merge, Part, Result,
+    SchemaHistory, StagedFile, Stretches, fork, rows_through_sql, write_changes,
 };
 
 use crate::node::{Node, fleet, rows};
@@ -192,4 +192,49 @@ fn every_index_is_right_after_a_merge_of_few_rows_or_of_most() {
         }
         assert_eq!(rows(db.connection(), "pragma_integrity_check"), ["'ok'"]);
     }
+}
+
+/// Both files have runs that overlap, and over them a queue that is too long to be kept on the heap.
+#[test]
+fn readers_and_judges_that_take_turns_merge_what_a_replay_gives() {
+    let [mut ours, mut theirs, mut replay] = fleet("CREATE TABLE t (k PRIMARY KEY, a, b)");
+    let fill = "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 60000)
+                INSERT INTO t SELECT printf('a long key that ends in %06d', i), i, 0 FROM n";
+    let mut txns = vec![ours.write(1, &[fill])];
+    theirs.apply(&[&txns[0]]);
+    for (node, first) in [(&mut ours, 2), (&mut theirs, 3)] {
+        for time in [first, first + 2, first + 4] {
+            node.db.make_room_to_merge().unwrap();
+            let update = format!("UPDATE t SET b = {time} WHERE a % {time} > 0");
+            txns.push(
+                node.write(time, &[&update, &format!("DELETE FROM t WHERE a % 9{time} = 0")]),
+            );
+        }
+    }
+    replay.apply(&Vec::from_iter(&txns));
+    let dir = ours.path().with_file_name("");
+    let donor = Frozen::of(theirs.still().and_then(Exposure::finish).unwrap(), &dir).unwrap();
+    let (stretches, mut stream) = (Stretches::of(&donor).unwrap(), Vec::new());
+    assert!(stretches.count() > 9, "{}", stretches.count());
+    let mut readers = [(); 3].map(|()| ChangeReader::new(&donor, &stretches).unwrap());
+    for stretch in 0..stretches.count() {
+        let send = |part: Vec<u8>| {
+            stream.extend(part);
+            Ok(())
+        };
+        readers[stretch % 5 % 3].read(&donor, stretch, |it| it.time > 1, send).unwrap();
+    }
+    stream.extend(END_OF_CHANGES);
+    assert!(stream == changes_after(&theirs, 1));
+
+    let db = Database::fork(ours.still().and_then(Exposure::finish).unwrap(), &dir).unwrap();
+    let ((original, mut db), mut input) = (db.freeze().unwrap(), &stream[..]);
+    let mut judges = [(); 3].map(|()| Judge::new(&original).unwrap());
+    let mut merge = Merge::begin(&mut db).unwrap();
+    for (number, part) in std::iter::from_fn(|| Part::read(&mut input).unwrap()).enumerate() {
+        let verdicts = judges[number % 5 % 3].settle_part(&original, &part, |_| true).unwrap();
+        merge.carry_out(&mut db, &verdicts).unwrap();
+    }
+    merge.finish(&mut db).unwrap();
+    assert!(rows(db.connection(), "t") == replay.rows("t"));
 }

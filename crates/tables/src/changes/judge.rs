@@ -40,7 +40,16 @@ impl Judge {
         stream: &mut impl Read,
         lacks: impl Fn(HlcTimestamp) -> bool,
     ) -> Result<Option<Verdicts>> {
-        let Some(part) = Part::read(stream)? else { return Ok(None) };
+        Part::read(stream)?.map(|part| self.settle_part(conn, &part, lacks)).transpose()
+    }
+
+    /// Settles a part that comes later in the stream than all so far.
+    pub fn settle_part(
+        &mut self,
+        conn: &Connection,
+        part: &Part,
+        lacks: impl Fn(HlcTimestamp) -> bool,
+    ) -> Result<Verdicts> {
         let (mut reader, mut key) = (part.reader(), Vec::new());
         while reader.next_key(&mut key)? {
             self.settle(conn, &key, &mut reader, &lacks)?;
@@ -48,7 +57,7 @@ impl Judge {
         let next = self.judge.verdicts.like();
         let mut verdicts = std::mem::replace(&mut self.judge.verdicts, next);
         verdicts.lost_inserts = self.judge.lost_inserts.drain().count() as u64;
-        Ok(Some(verdicts))
+        Ok(verdicts)
     }
 
     /// Adds the key's new versions and the write of its row, unless it has nothing new.

@@ -1,9 +1,10 @@
 //! Merging one file into another, a key at a time and in key order.
 //!
-//! The work has three steps, which may run on three threads and two machines:
+//! The work has three steps, which run at once on two machines:
 //!
-//! 1. [`write_changes`] turns what one file remembers into a stream.
-//! 2. A [`Judge`] reads the stream beside the other file, and settles each key by the merge rule.
+//! 1. [`write_changes`] turns what one file remembers into a stream. Several [`ChangeReader`]s can share that.
+//! 2. A [`Judge`] reads the stream beside the other file, and settles each key by the merge rule. Several
+//!    can share its parts.
 //! 3. A [`Merge`](crate::Merge) writes the [`Verdicts`] into that file, or a copy of it.
 //!
 //! However many transactions changed a key, it costs one write of its versions and at most one of
@@ -11,69 +12,40 @@
 
 mod estimate;
 mod judge;
+mod read;
 mod rows;
 mod source;
 mod stream;
 
-use std::io::Write;
-
 use meshrow_core::ids::{HlcTimestamp, Micros};
-use meshrow_core::rows::{CellRef, Effect, EffectRef, Knew, Op, RowVersions};
+use meshrow_core::rows::{CellRef, Effect, RowVersions};
 use meshrow_schema::Catalog;
 use rusqlite::Connection;
 
 pub use self::judge::Judge;
+pub use self::read::{ChangeReader, Stretches, write_changes};
 use self::rows::{RowAt, Rows};
 pub use self::source::{Frozen, Source};
-use self::stream::PartWriter;
+pub use self::stream::{END_OF_CHANGES, Part};
 pub use crate::rows::verdicts::Verdicts;
 use crate::versions::{self, Scan};
 use crate::{Error, Result};
 
-/// Writes what stands for the file's unpruned transactions that are `wanted`, less what has since
-/// been overwritten. Hold a read open on it.
-///
-/// An insert that lost is left out, but its reader must keep the key's versions for as long as if it
-/// had merged it. An update with no cells gives that time.
-pub fn write_changes<'a>(
-    file: impl Into<Source<'a>>,
-    mut wanted: impl FnMut(HlcTimestamp) -> bool,
-    out: &mut impl Write,
-) -> Result<()> {
-    let (file, mut part) = (file.into(), PartWriter::default());
-    for_each_key(&file, |rows, key, versions, pruned| {
-        if versions.stamps().any(&mut wanted)
-            && let Some(mut row) = rows.at(key, mismatch)?
-        {
-            let table = row.layout().id;
-            with_cells(&mut row, file.conn, versions, |cells| {
-                versions.for_each_effect(cells, pruned, |stamp, effect| {
-                    if wanted(stamp) {
-                        part.add_effect(table, stamp, effect);
-                    }
-                });
-            })?;
-        }
-        if let time @ 1.. = versions.life.displaced {
-            let mark = EffectRef { op: Op::Update, knew: Knew::Own, cells: &[] };
-            part.add_effect(0, HlcTimestamp { time, ..HlcTimestamp::default() }, mark);
-        }
-        part.end_key(key);
-        if part.is_full() { part.send(out) } else { Ok(()) }
-    })?;
-    part.finish(out)
-}
-
-/// Gives the same as effects, one at a time.
+/// Gives what [`write_changes`] would write as effects, one at a time.
 pub fn for_each_remembered(
     conn: &Connection,
     mut wanted: impl FnMut(HlcTimestamp) -> bool,
     mut visit: impl FnMut(HlcTimestamp, &Effect) -> Result<()>,
 ) -> Result<()> {
-    for_each_key(&conn.into(), |rows, key, versions, pruned| {
-        let effects = effects(rows, conn, (key, versions), &mut wanted, pruned)?;
-        effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect))
-    })
+    let (mut rows, mut scan) = (Rows::open(&conn.into())?, Scan::open(conn)?);
+    let pruned = versions::read_pruned(conn)?.unwrap_or(0);
+    let mut versions = RowVersions::default();
+    while let Some((key, encoded)) = scan.next()? {
+        versions.decode_from(encoded).ok_or_else(versions::damaged)?;
+        let effects = effects(&mut rows, conn, (key, &versions), &mut wanted, pruned)?;
+        effects.iter().try_for_each(|(stamp, effect)| visit(*stamp, effect))?;
+    }
+    Ok(())
 }
 
 /// The same for a damaged file. It passes over what cannot be read, and fails only if `visit` does.
@@ -105,21 +77,6 @@ pub fn for_each_readable(
 
 fn mismatch() -> Error {
     Error::Damaged("a row does not match its versions".into())
-}
-
-/// Gives each encoded key that has versions, in order, and the time up to which the file has pruned.
-fn for_each_key(
-    file: &Source,
-    mut visit: impl FnMut(&mut Rows, &[u8], &RowVersions, Micros) -> Result<()>,
-) -> Result<()> {
-    let (mut rows, mut scan) = (Rows::open(file)?, Scan::open(file.conn)?);
-    let pruned = versions::read_pruned(file.conn)?.unwrap_or(0);
-    let mut versions = RowVersions::default();
-    while let Some((key, encoded)) = scan.next()? {
-        versions.decode_from(encoded).ok_or_else(versions::damaged)?;
-        visit(&mut rows, key, &versions, pruned)?;
-    }
-    Ok(())
 }
 
 /// Lends all the cells of a live row, the key's included, and none for a dead one.

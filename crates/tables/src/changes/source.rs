@@ -14,6 +14,7 @@ use crate::{PageSnapshot, Result, forks};
 pub struct Frozen {
     conn: Connection,
     pages: Arc<dyn Pages>,
+    scratch: Arc<Path>,
 }
 
 impl Frozen {
@@ -28,7 +29,13 @@ impl Frozen {
     pub fn over(pages: Arc<dyn Pages>, scratch: &Path) -> Result<Self> {
         let (conn, _) = forks::fork_with_pages(pages.clone(), scratch)?;
         conn.execute_batch("BEGIN")?;
-        Ok(Self { conn, pages })
+        Ok(Self { conn, pages, scratch: scratch.into() })
+    }
+
+    /// A way for other threads to open reads of the same pages.
+    pub fn opener(&self) -> impl Fn() -> Result<Self> + Sync + use<> {
+        let (pages, scratch) = (self.pages.clone(), self.scratch.clone());
+        move || Self::over(pages.clone(), &scratch)
     }
 }
 

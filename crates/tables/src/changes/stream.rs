@@ -27,17 +27,20 @@
 //! format (1), the snapshot's id and its source's address. The others are chunks as they came. A
 //! file of another format is ignored.
 
-use std::io::{Read, Write};
+use std::io::Read;
 
 use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::rows::{
     Effect, EffectReader, EffectRef, KeylessWriter, TableId, put_varint, take_varint,
 };
+use meshrow_core::threshold::{Path, Threshold};
 
 use crate::{Error, Result};
 
 /// A part ends with the key that takes it past this.
-const PART_BYTES: usize = 128 << 10;
+const PART_BYTES: Threshold<usize> = Path::Spilling.at(128 << 10, 64);
+/// An empty part, so that a stream that was cut short is not taken for whole.
+pub const END_OF_CHANGES: [u8; 8] = [0; 8];
 
 pub(super) fn malformed() -> Error {
     Error::Storage("a stream of changes is malformed".into())
@@ -97,28 +100,27 @@ impl PartWriter {
     }
 
     pub fn is_full(&self) -> bool {
-        self.heads.len() + self.effects.len() >= PART_BYTES
+        self.heads.len() + self.effects.len() >= PART_BYTES.get()
     }
 
-    pub fn send(&mut self, out: &mut impl Write) -> Result<()> {
-        let Self { heads, effects, .. } = std::mem::take(self);
-        for bytes in [heads, effects] {
-            out.write_all(&u32::try_from(bytes.len()).map_err(|_| malformed())?.to_le_bytes())?;
-            out.write_all(&bytes)?;
-        }
-        Ok(())
+    pub fn is_empty(&self) -> bool {
+        self.heads.is_empty()
     }
 
-    /// Ends the stream with an empty part, so that one that was cut short is not taken for whole.
-    pub fn finish(mut self, out: &mut impl Write) -> Result<()> {
-        if !self.heads.is_empty() {
-            self.send(out)?;
-        }
-        self.send(out)
+    /// Gives the part's bytes, and begins the next.
+    pub fn take(&mut self) -> Result<Vec<u8>> {
+        let Self { heads, effects, .. } = self;
+        let len = |bytes: &[u8]| u32::try_from(bytes.len()).map_err(|_| malformed());
+        let part = [&len(heads)?.to_le_bytes(), &heads[..], &len(effects)?.to_le_bytes(), effects]
+            .concat();
+        let fresh = |old: &[u8]| Vec::with_capacity(old.len().min(PART_BYTES.get()) * 9 / 8);
+        *self = Self { heads: fresh(heads), effects: fresh(effects), ..Self::default() };
+        Ok(part)
     }
 }
 
-pub(super) struct Part {
+/// Some neighbouring keys and their effects. It needs no other part to be read.
+pub struct Part {
     heads: Vec<u8>,
     effects: Vec<u8>,
 }
@@ -127,7 +129,7 @@ impl Part {
     /// Gives `None` at the stream's end.
     pub fn read(input: &mut impl Read) -> Result<Option<Self>> {
         let mut section = || {
-            let (mut len, mut bytes) = ([0; 4], Vec::with_capacity(PART_BYTES));
+            let (mut len, mut bytes) = ([0; 4], Vec::with_capacity(PART_BYTES.get()));
             input.read_exact(&mut len)?;
             let len = u64::from(u32::from_le_bytes(len));
             let whole = input.take(len).read_to_end(&mut bytes)? as u64 == len;
@@ -137,7 +139,7 @@ impl Part {
         Ok(Some(part).filter(|part| !part.heads.is_empty()))
     }
 
-    pub fn reader(&self) -> PartReader<'_> {
+    pub(super) fn reader(&self) -> PartReader<'_> {
         let effects = EffectReader::new(&self.effects);
         PartReader { context: Context::default(), heads: &self.heads, effects, left: 0 }
     }

@@ -18,7 +18,8 @@ use meshrow_core::rows::{RowVersions, ValueRef, take_varint};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef::{Blob, Integer};
 
-pub(super) use self::sorted::{Ordered, Place, Sorted};
+pub use self::sorted::Ordered;
+pub(super) use self::sorted::{Place, Sorted};
 use super::damaged;
 use crate::budget::free_disk;
 use crate::rows::direct::{Direct, Own};

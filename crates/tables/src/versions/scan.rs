@@ -2,6 +2,7 @@
 
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::RowVersions;
+use meshrow_core::threshold::{Path, Threshold};
 use rusqlite::Connection;
 
 use super::blocks::{Blocks, Cursor, Named, is_expired};
@@ -9,6 +10,8 @@ use super::recent::{Ordered, Place};
 use super::{damaged, spilled};
 use crate::Result;
 use crate::rows::key;
+
+const BLOCKS_PER_STRETCH: Threshold<u32> = Path::Spilling.at(128, 1);
 
 /// Some runs, joined.
 pub(super) struct Joined {
@@ -51,18 +54,20 @@ impl Joined {
 
     /// The next key and its encoded versions.
     pub fn next(&mut self, blocks: &mut Blocks) -> Result<Option<(&[u8], &[u8])>> {
-        self.next_under(blocks, &mut Place::default())
+        self.next_under(blocks, &mut Place::default(), None)
     }
 
-    /// The same with one more layer on top.
+    /// The same with one more layer on top. It stops before the key `end`.
     fn next_under(
         &mut self,
         blocks: &mut Blocks,
         top: &mut Place,
+        end: Option<(u128, &[u8])>,
     ) -> Result<Option<(&[u8], &[u8])>> {
         loop {
             let of_runs = self.order.last().and_then(|at| self.layers[*at].cursor.place());
-            let Some((_, key)) = of_runs.into_iter().chain(top.place()).min() else {
+            let least = of_runs.into_iter().chain(top.place()).min();
+            let Some((_, key)) = least.filter(|it| end.is_none_or(|end| *it < end)) else {
                 return Ok(None);
             };
             key.clone_into(&mut self.key);
@@ -173,7 +178,13 @@ impl Scan {
 
     /// The next key and its whole encoded versions.
     pub fn next(&mut self) -> Result<Option<(&[u8], &[u8])>> {
-        self.runs.next_under(&mut self.blocks, &mut self.recent)
+        self.next_before(None)
+    }
+
+    /// The same, unless that key is at or after `end`.
+    pub fn next_before(&mut self, end: Option<&[u8]>) -> Result<Option<(&[u8], &[u8])>> {
+        let end = end.map(|end| (key::prefix(end), end));
+        self.runs.next_under(&mut self.blocks, &mut self.recent, end)
     }
 
     /// Moves on to the first key at or after this one. It joins none that it passes.
@@ -197,4 +208,15 @@ impl Scan {
         self.runs.gather(&mut self.blocks, &mut self.recent)?;
         Ok(Some(&self.runs.versions[..]).filter(|versions| !versions.is_empty()))
     }
+}
+
+/// Keys that divide a file's versions into stretches of about half a megabyte, in order.
+pub fn dividers(conn: &Connection, queue: &Ordered) -> Result<Vec<Vec<u8>>> {
+    let mut select = conn.prepare("SELECT last FROM _meshrow_runs WHERE rowid % ? = 0")?;
+    let of_runs = select.query_map([BLOCKS_PER_STRETCH.get()], |row| row.get(0))?;
+    let mut keys = of_runs.collect::<Result<Vec<Vec<u8>>, _>>()?;
+    keys.extend(queue.dividers().map(<[u8]>::to_vec));
+    keys.sort_unstable();
+    keys.dedup();
+    Ok(keys)
 }

@@ -18,6 +18,7 @@ use crate::{Result, Spool};
 /// Entries in key order lie all over memory, so each is fetched this many steps early.
 const READ_AHEAD: usize = 8;
 const BLOCK_BYTES: Threshold<usize> = Path::Spilling.at(32 << 10, 64);
+const BLOCKS_PER_STRETCH: Threshold<usize> = Path::Spilling.at(16, 1);
 
 /// The last entry of each key in some chunks, in key order. It confirms those when it is dropped, and until
 /// then nothing that it gave may be saved or sent.
@@ -149,6 +150,11 @@ impl Ordered {
         let mut bytes = spool.map_or(Ok(heap.into()), Spool::finish)?;
         let blocks = ends.into_iter().map(|(last, len)| (last, bytes.split_to(len)));
         Ok(Self { blocks: blocks.collect() })
+    }
+
+    /// Keys that divide it into stretches of about half a megabyte.
+    pub fn dividers(&self) -> impl Iterator<Item = &[u8]> {
+        self.blocks.chunks_exact(BLOCKS_PER_STRETCH.get()).filter_map(|it| Some(&*it.last()?.0))
     }
 
     pub fn start(self) -> Place {

@@ -24,7 +24,7 @@ Joins still run again when one of their rows changes. A changed row can alter wh
 
 A subscription on a lane of its own also runs again, because only a full run can show that it is light enough to leave. Without that, one slow start would keep it there.
 
-`crowd.rs` in the crate's tests compares 1,170 subscriptions of nine shapes with fresh queries after seeded writes, and counts full runs.
+`crowd.rs` in the crate's tests compares 1,170 subscriptions of nine shapes with fresh queries after seeded writes, and counts full runs. Both of its comparisons fail if a row that starts to match gets no mark.
 
 ## Memory
 

@@ -23,4 +23,17 @@ So the writer hardly ever waits for anything but a core. No quick read went to t
 
 **Open.** [Two faults of priority](catching_up_gave_way_to_reads.md) are fixed. What remains needs cheaper reads and a cheaper writer, since a larger share for either makes the other later.
 
+**Who starves first.** [A later script](../../experiments/starved/shares) gave a node on two cores 10,000 reads and 30,000 peers' rows a second, beside busy loops. Each figure is a p99 in ms from one run of 6 s, on a busy machine. Six threads for clients are the default.
+
+| Busy loops | Lag and reads with 2 threads | With 6 | With 12 |
+|---|---|---|---|
+| 2 | 99; 5.0 | 26; 2.4 | 177; 2.9 |
+| 4 | 161; **1,983** | 97; 8.9 | 197; 22 |
+| 8 | | **509**; 28 | **2,866**; 3.7 |
+| 16 | | **11,941; 2,494** | Not finished |
+
+The kernel shares by thread, so the writer falls behind first, once one thread's share is less than it needs. The default was the best of the three. To hold reads back for the writer would give most of that time to the other programs, so we did not build it. What could help is a second thread for the writer's work on two cores, used only while it waits for a core. [Lanes](../lanes.md) could be that thread. Nobody has tried it.
+
+**Cheaper reads.** In a profile at 20,000 reads a second, the kernel had about a quarter of the clients' threads' time, and comparing, hashing and copying pages about 14%. No other function had over 4%. So no one change would halve a read's cost, and none was made.
+
 **Test.** `known_issue_that_a_node_starved_of_cpu_shows_heavy_writes_seconds_late` shows the late writes in simulated time. No test shows the late reads.

@@ -28,6 +28,9 @@ One node of three had a memory cgroup of 512 MB and a file of 3.6 GB. The others
 |---|---|---|
 | a3abdb46 | 15,280; 25,783 | 4,902 |
 | Reading ahead, and scans | 23; 589, then 179; 1,424, then 39; 464 | 362, 829, 322 |
+| With the steady writes too | 24; 1,787 | 542 |
+
+In the last run the writer no longer waited for the kernel to free memory, as it had for 4% of the time. Its tail came while the shared disk was slow to flush.
 
 ## What remains
 

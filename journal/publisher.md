@@ -72,6 +72,8 @@ The disk reached 100% in every run. If it takes 450 MB a second, it allows nine 
 
 ## What to do first
 
+[A later entry](storm.md#next) has measured some of these, and has another order.
+
 1. **Finish the patch above.** That is done.
 2. **Let patches name bytes that the log has.** A long value's page is a slice of its record, which is synced earlier. That saves 0.7 KB, and ties the log's trimming to the journals.
 3. **Keep long values out of half-empty pages.** A wide row takes 2.6 KB of the file, since a 2 KB page of an index holds under 500 bytes of a row. Each sync of the file pays for that.

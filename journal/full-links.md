@@ -99,6 +99,8 @@ We first took `reed-solomon-simd`. With it the simulation had not ended after se
 
 ## What is left
 
+[Later work](thin-links-in-large-fleets.md) took up the first two of these, and the run at 900 nodes.
+
 - **A link that narrows suddenly** to 1.3 copies is 0.3 to 3 s late for up to 8 s, while the first losses are made up.
 - **A link that flaps twice a second** has a p99 of 650 ms. In the model each cut breaks its connections, and the answers that wait for new ones probably pass for a queue.
 - **A bulk edit holds up its origin's later writes** for as long as the spare room needs. That is probably why two seeds of six had a spell of 1.5 and 6 s on the link of 1.3 copies.

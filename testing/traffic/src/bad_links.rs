@@ -3,6 +3,7 @@
 use meshrow_core::ids::{MILLI, Micros};
 use serde::{Deserialize, Serialize};
 
+use super::links::DATAGRAM_LIFE;
 use super::scenario::{Scenario, Script, Write};
 
 /// What a transaction adds to its rows, so that one copy is a third of all that an open link carries.
@@ -101,6 +102,14 @@ impl Script {
             }
             _ => false,
         }
+    }
+
+    /// When a link that is down will work again, if that is too soon for the transport to give up.
+    pub fn blink_ends(&self, from: usize, to: usize, now: Micros) -> Option<Micros> {
+        let span = self.setup.bad_links.flap_millis * MILLI;
+        let blinks = self.setup.scenario == Scenario::Flapping && span < DATAGRAM_LIFE;
+        (blinks && self.is_partly_cut(from, to, now))
+            .then(|| now + span - (now - self.turn()) % span)
     }
 
     /// Whether a write has to cross a bad link to reach a node.

@@ -147,8 +147,10 @@ impl Links {
         let delay = script.delay(self.node, to);
         let stream = if lane == Lane::Bulk { lane } else { Lane::Live };
         let connection = self.connections.entry((to, stream)).or_default();
+        // What a short outage swallows goes again once a later packet has shown its loss.
+        let again_at = script.blink_ends(self.node, to, now).map(|end| end + 2 * delay + NOTICE);
         let failure = match script.ails(to, now + delay) {
-            _ if script.is_cut(self.node, to, now) => Some(STALL),
+            _ if again_at.is_none() && script.is_cut(self.node, to, now) => Some(STALL),
             Some(Ailment::Killed) if connection.open_from.is_some() => Some(2 * delay),
             Some(Ailment::Killed) => Some(2 * delay + REDIAL),
             _ => None,
@@ -183,6 +185,11 @@ impl Links {
                 datagrams: copies * parts,
             };
             let arrival = self.sending.book(now, lane, wire.bytes + wire.headers(), abroad) + delay;
+            if let Some(at) = again_at {
+                let at = script.blink_ends(self.node, to, at).unwrap_or(at);
+                let is_kept = lane != Lane::Spare && at < now + DATAGRAM_LIFE;
+                return if is_kept { Fate::Arrives(at + delay, wire) } else { Fate::Lost(wire) };
+            }
             // What is lost goes again a round trip later.
             let (mut wait, mut lost) = (0, parts);
             while loss > 0.0 && {
@@ -210,7 +217,7 @@ impl Links {
             (*began, *sent) = (*began + 2 * delay, *sent - connection.window);
             connection.window *= 2;
         }
-        arrival = arrival.max(*began);
+        arrival = arrival.max(*began).max(again_at.map_or(0, |at| at + delay));
         // A thin stream repeats a lost packet on a timer, and waits twice as long if it is lost again.
         let mut chance = 1.0 - (1.0 - loss).powi(bytes.div_ceil(PACKET) as i32);
         let is_thin = connection.last_arrival + 20 * MILLI < arrival;

@@ -73,3 +73,10 @@ fn a_node_that_reaches_one_far_peer_delays_no_other() {
     let report = play("--scenario half-cut --settle 3 --seconds 9");
     assert!(report.lag_p99.unwrap() * 10 <= report.floor_p99.unwrap() * 11, "{report:?}");
 }
+
+#[test]
+fn a_link_that_flaps_twice_a_second_is_no_worse_than_a_dead_one() {
+    let [flapping, dead] = ["flapping --flap-millis 250", "triangle"]
+        .map(|it| play(&format!("--scenario {it} --settle 2 --seconds 14")).lag_max.unwrap());
+    assert!(flapping * 4 <= dead * 5, "{flapping} ms against {dead}");
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::engine::node::Node;
 use crate::engine::timers::{EXCHANGE, IDLE_EXCHANGE};
 use crate::engine::{Engine, Now};
 use crate::ids::{Address, FleetId, MILLI, Micros};
@@ -72,9 +73,21 @@ impl Engine {
         now >= self.timers.member_due && !self.node.overlay.neighbours().is_empty()
     }
 
+    /// A region with a thin link swaps as many summaries over it as one node would.
+    fn draw_neighbour(&mut self, now: Micros) -> Option<Address> {
+        let Node { overlay, rng, .. } = &mut self.node;
+        let mut neighbours = overlay.neighbours();
+        let drawn = *rng.choice(&neighbours)?;
+        let sharers = overlay.sharers_towards(now, drawn);
+        if sharers == 1 || rng.usize(..sharers) == 0 {
+            return Some(drawn);
+        }
+        neighbours.retain(|it| overlay.sharers_towards(now, *it) == 1);
+        rng.choice(neighbours).or(Some(drawn))
+    }
+
     fn exchange_partners(&mut self, now: Micros) -> BTreeSet<Address> {
-        let mut partners =
-            BTreeSet::from_iter(self.node.rng.choice(self.node.overlay.neighbours()));
+        let mut partners = BTreeSet::from_iter(self.draw_neighbour(now));
         if self.node.is_in_doubt(now) {
             partners.extend(
                 self.node

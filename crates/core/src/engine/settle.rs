@@ -22,9 +22,14 @@ impl Engine {
         if let Some(peers) = self.node.overlay.take_open() {
             self.node.out.act(Action::KeepOpen(peers));
         }
-        for link in self.node.overlay.take_full_links() {
+        for link in self.node.overlay.take_full_links(now) {
             self.node.overlay.set_behind(link.is_mine && self.anti_entropy.is_far_behind());
-            if let Some(peer) = self.anti_entropy.fetchers.on_full_link(now, link) {
+            // If the thin link is the peer's, the fetchers of all other regions share it.
+            let overlay = &self.node.overlay;
+            let sharers = if overlay.has_thin_link(now) { 1 } else { overlay.region_count() / 2 };
+            if let Some(peer) = self.anti_entropy.fetchers.on_full_link(now, link)
+                && (sharers <= 1 || self.node.rng.usize(..sharers) == 0)
+            {
                 self.node.send_summary(peer, Some(self.node.usual_purpose()), None);
             }
         }

@@ -30,6 +30,9 @@ const VISIT_GAP: Micros = 20 * SECOND;
 const TROUBLED_VISIT_GAP: Micros = 3 * SECOND;
 /// Limits the argument with a peer that the others can reach.
 const ACCUSATION_GAP: Micros = 30 * SECOND;
+/// Every node checks an accusation, and their questions would keep a full link full. So a peer behind one is
+/// left to its own region for this long.
+const EXCUSE: Micros = 10 * SECOND;
 
 /// What this node has seen of one peer for itself.
 #[derive(Default)]
@@ -44,6 +47,7 @@ struct Contact {
     was_chosen: bool,
     chose_me: Option<Micros>,
     round_trip: Option<Micros>,
+    has_thin_link: bool,
 }
 
 impl Contact {
@@ -64,6 +68,8 @@ pub struct Members {
     contacts: BTreeMap<Address, Contact>,
     chosen: BTreeSet<Address>,
     rumours: Rumours,
+    /// When the link from each region was last said to be full.
+    full_links: BTreeMap<String, Micros>,
     /// The peer being visited, and since when.
     visit: (Option<Address>, Micros),
     /// Since when some peer has answered, without a break.
@@ -84,6 +90,7 @@ impl Members {
             contacts: BTreeMap::new(),
             chosen: BTreeSet::new(),
             rumours: Rumours::default(),
+            full_links: BTreeMap::new(),
             visit: (None, now),
             connected: None,
             started: now,
@@ -139,11 +146,21 @@ impl Members {
         may_answer
     }
 
+    pub fn on_full_link(&mut self, now: Micros, region: &str) {
+        self.full_links.insert(region.to_owned(), now);
+    }
+
     pub fn denials(&self, addr: Address) -> u32 {
         self.rumours.denials(addr)
     }
 
-    pub fn on_ping(&mut self, wall: Micros, from: Address, ping: Ping, out: &mut Outbox) {
+    pub fn on_ping(
+        &mut self,
+        (wall, has_thin_link): (Micros, bool),
+        from: Address,
+        ping: Ping,
+        out: &mut Outbox,
+    ) {
         let now = self.now;
         self.directory.welcome(now, from, &ping.region);
         if ping.chosen {
@@ -159,6 +176,7 @@ impl Members {
             region: self.directory.region().to_string(),
             rumours: self.rumours.digest(),
             peers: if ping.wants_peers { self.introductions(&ping.region) } else { Vec::new() },
+            has_thin_link,
         };
         out.push((from, Message::Pong(pong)));
     }
@@ -176,7 +194,7 @@ impl Members {
         }
         let contact = self.contacts.entry(from).or_default();
         contact.round_trip = Some(smooth(contact.round_trip, sample));
-        contact.answered = Some(now);
+        (contact.answered, contact.has_thin_link) = (Some(now), pong.has_thin_link);
         (contact.waiting_since, contact.accused) = (None, None);
         let mut news = contact.failed.take().is_some() || self.connected.is_none();
         self.connected.get_or_insert(now);
@@ -237,6 +255,10 @@ impl Members {
 
     pub fn has_answered(&self, addr: Address) -> bool {
         self.contacts.get(&addr).is_some_and(|contact| contact.is_confirmed(self.now))
+    }
+
+    pub fn has_thin_link(&self, addr: Address) -> bool {
+        self.contacts.get(&addr).is_some_and(|contact| contact.has_thin_link)
     }
 
     fn has_failed(&self, addr: Address) -> bool {
@@ -319,12 +341,18 @@ impl Members {
         }
         // A node that was cut off itself has learned nothing about the others.
         let Some(connected) = self.connected else { return };
+        self.full_links.retain(|_, said| now < *said + EXCUSE);
         for (addr, contact) in &mut self.contacts {
             let sure = |failed| failed > connected || now > connected + 2 * MEMORY;
             // Nodes check a rumour, and those that cannot reach the peer must not start the next one.
             let is_echo =
                 !contact.was_chosen && within(self.rumours.changed(*addr), ACCUSATION_GAP, now);
+            let region = self.directory.region_of(*addr);
+            let is_excused = within(contact.failed, EXCUSE, now)
+                && (contact.has_thin_link && region != Some(self.directory.region())
+                    || region.is_some_and(|it| self.full_links.contains_key(&**it)));
             if contact.failed.is_some_and(sure)
+                && !is_excused
                 && !is_echo
                 && !within(contact.accused, ACCUSATION_GAP, now)
                 && self.directory.is_member(*addr)

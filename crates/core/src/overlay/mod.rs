@@ -24,7 +24,7 @@ pub use self::clocks::{ClockWarning, Clocks, JUMP_LIMIT};
 use self::members::Members;
 use self::push::Push;
 use crate::ids::{Address, Micros};
-use crate::lane::Lane;
+use crate::lane::{Lane, if_present};
 use crate::txn::Fragment;
 
 type Outbox = Vec<(Address, Message)>;
@@ -91,6 +91,9 @@ pub struct Pong {
     /// A digest of the sender's rumours.
     rumours: u32,
     peers: Vec<(Address, String)>,
+    /// The sender's region has a thin link. It must end its frame, since `false` is left out.
+    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "if_present")]
+    has_thin_link: bool,
 }
 
 /// Another node, as this one sees it.
@@ -194,7 +197,10 @@ impl Overlay {
         self.members.clocks.read_own(now, wall);
         match message {
             Message::Push(message) => self.push.on_message(now, from, message, &self.members),
-            Message::Ping(ping) => self.members.on_ping(wall, from, ping, &mut self.out),
+            Message::Ping(ping) => {
+                let has_thin_link = self.has_thin_link(now);
+                self.members.on_ping((wall, has_thin_link), from, ping, &mut self.out);
+            }
             Message::Pong(pong) => {
                 self.push.on_pong(from);
                 self.members.on_pong(from, pong, &mut self.out);
@@ -244,13 +250,43 @@ impl Overlay {
         self.push.take_open()
     }
 
-    /// Whether this node's pushes have lately filled the link to a peer's region.
+    /// Whether a link on the way to a peer has lately been full.
     pub fn is_thin(&self, now: Micros, peer: Address) -> bool {
-        self.members.directory.region_of(peer).is_some_and(|it| self.push.is_thin(now, it))
+        self.sharers_towards(now, peer) > 1
+            || self.members.directory.region_of(peer).is_some_and(|it| self.push.is_thin(now, it))
     }
 
-    pub fn take_full_links(&mut self) -> Vec<FullLink> {
-        self.push.take_full_links()
+    /// Whether the link that this node's region shares has lately been full.
+    pub fn has_thin_link(&self, now: Micros) -> bool {
+        self.push.has_thin_link(now)
+    }
+
+    /// How many nodes share this region's link if it is thin, and otherwise one. A routine question that each
+    /// could send abroad should go so many times less often.
+    pub fn sharers(&self, now: Micros) -> usize {
+        let directory = &self.members.directory;
+        if self.has_thin_link(now) { directory.regions()[directory.region()].len() } else { 1 }
+    }
+
+    /// The same for any thin link on the way to a neighbour.
+    pub fn sharers_towards(&self, now: Micros, peer: Address) -> usize {
+        let directory = &self.members.directory;
+        let abroad = directory.region_of(peer).filter(|it| *it != directory.region());
+        abroad.map_or(1, |region| {
+            let theirs =
+                directory.regions().get(region).filter(|_| self.members.has_thin_link(peer));
+            theirs.map_or(1, Vec::len).max(self.sharers(now))
+        })
+    }
+
+    pub fn region_count(&self) -> usize {
+        self.members.directory.regions().len()
+    }
+
+    pub fn take_full_links(&mut self, now: Micros) -> Vec<FullLink> {
+        let links = self.push.take_full_links();
+        links.iter().for_each(|it| self.members.on_full_link(now, &it.region));
+        links
     }
 
     /// Sends round the region a fragment that this node has fetched for it.

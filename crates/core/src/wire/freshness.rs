@@ -24,6 +24,10 @@ pub struct Answer {
     /// The sender is a voter that may be a clone. Version 0.5.0 neither writes nor reads this.
     #[serde(deserialize_with = "super::if_present")]
     pub may_share_seat: bool,
+    /// The sender's region has a thin link, so others should be asked. It must end its frame, since `false`
+    /// is left out.
+    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "super::if_present")]
+    pub has_thin_link: bool,
 }
 
 /// A peer's steady clock, which starts again with each run.

@@ -5,7 +5,7 @@
 //!
 //! The classes give way in turn as a queue grows, which needs no word between the senders that share
 //! it: spare copies and bulk at 25 ms, copies of small writes at 50, and small writes themselves only
-//! after a whole second of loss.
+//! after seconds of loss.
 
 use std::time::Duration;
 
@@ -38,8 +38,10 @@ const ROUND: (Duration, u64) = (Duration::from_millis(250), 16);
 /// The loss beyond the path's own that small writes bear, before any cut and after one. A greedy flow
 /// may keep a link dropping a tenth. If they overfill it themselves, their repeats soon make that more.
 const BORNE: (f32, f32) = (0.25, 0.08);
-/// The first cut comes after this many strained rounds, when all else has had time to give way.
-const ENDURED: u32 = 4;
+/// The first cut comes after this many strained rounds, when all else has had time to give way. While they
+/// make up for a jam, repeats alone can keep a link dropping up to half, and a cut would only prolong that.
+/// So it takes longer if no more is lost.
+const ENDURED: (u32, u32) = (4, 8);
 
 /// What a report shows of the datagrams since the last one.
 #[derive(Clone, Copy, Default)]
@@ -164,7 +166,9 @@ impl Gauge {
         }
         self.strained_rounds += 1;
         // A stream that is below the lowest rate has nothing to give up.
-        if (self.strained_rounds >= ENDURED || self.pace.rate().is_some()) && sent > FLOOR {
+        let is_severe = round.queue >= BLOATED || loss > OVERWHELMING.0;
+        let endured = if is_severe { ENDURED.0 } else { ENDURED.1 };
+        if (self.strained_rounds >= endured || self.pace.rate().is_some()) && sent > FLOOR {
             self.ceiling = if is_full { carried } else { self.ceiling };
             self.before_cuts.get_or_insert((carried, loss));
             self.pace.cut(carried, 0.9, now);

@@ -181,6 +181,18 @@ fn small_writes_keep_their_rate_beside_a_flow_that_keeps_a_link_overflowing() {
 }
 
 #[test]
+fn a_stream_keeps_its_rate_through_a_short_jam() {
+    let mut loss = lossy(35);
+    let link = move |now: Duration, bytes| match now.as_millis() {
+        15_000..16_700 => loss(now, bytes).and(Some(100 * MILLI)),
+        _ => Some(Duration::ZERO),
+    };
+    let outcome = run_one(writes(300.0, 600), 45 * MILLI, Box::new(link), lossy(0));
+    assert!(outcome.within(0.92) < 50 * MILLI, "{:?}", outcome.within(0.92));
+    assert!(outcome.within(0.99) < 1200 * MILLI, "{:?}", outcome.within(0.99));
+}
+
+#[test]
 fn a_stream_a_little_over_a_links_rate_does_not_flood_it_with_repeats() {
     let outcome = run_one(writes(250.0, 1200), 45 * MILLI, thin(250e3, 100 * MILLI), lossy(0));
     let (sent, came) = (outcome.datagrams, outcome.times.len());

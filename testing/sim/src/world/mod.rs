@@ -72,6 +72,8 @@ pub struct Settings {
     pub previews: bool,
     /// Whether writers take one small transaction in 16 for a large one, which cannot pass another.
     pub inflates_small_writes: bool,
+    /// Whether writers take up to a second to prepare one large transaction in 16.
+    pub stalls_in_preparing: bool,
     /// Whether nodes know their regions. The delays apply either way.
     pub named_regions: bool,
     /// How many of the first hosts are seeds.
@@ -108,6 +110,7 @@ impl Default for Settings {
             staging_failures: None,
             previews: false,
             inflates_small_writes: true,
+            stalls_in_preparing: true,
             named_regions: true,
             seeds: usize::MAX,
             replaced_grace: REPLACED_GRACE,

@@ -167,7 +167,8 @@ impl Storage for Model<'_> {
     }
 
     fn prepare(&mut self, _: &Txn) {
-        let longest = if self.world.rng.u8(..16) == 0 { SECOND } else { 20 * MILLI };
+        let stalls = self.world.rng.u8(..16) == 0 && self.world.settings.stalls_in_preparing;
+        let longest = if stalls { SECOND } else { 20 * MILLI };
         let delay = self.world.rng.u64(..longest);
         self.world.count("batch: prepared a large transaction");
         self.world.later(self.host, delay, Step::Prepared);

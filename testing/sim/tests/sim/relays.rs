@@ -87,7 +87,8 @@ fn shown_at(world: &mut World, late_dies: bool) -> Outcome<[Micros; 2]> {
 #[test]
 fn nodes_show_a_large_transaction_together_but_wait_little_for_one_that_dies() {
     play((6, 2), 100 * MB as u64, |world| {
-        world.settings.inflates_small_writes = false;
+        // Nobody waits for a node that adds a stall of a second to its thin link's time.
+        (world.settings.inflates_small_writes, world.settings.stalls_in_preparing) = (false, false);
         let [early, late] = shown_at(world, false)?;
         assert!(late > 500 * MILLI && early.abs_diff(late) < 150 * MILLI, "{early} and {late} µs");
         let [early, _] = shown_at(world, true)?;

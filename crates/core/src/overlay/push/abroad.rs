@@ -156,7 +156,9 @@ impl Abroad {
         }
         let answering = |route: &'_ Route| {
             let (to, trip) = route.proven(errand.plane, links)?;
-            let is_fit = !cut.contains(&route.region) && !links.is_shaky(now, to);
+            let room = links.room(route.key, errand.plane);
+            let overflows = room.is_some_and(|it| it.overflows(now));
+            let is_fit = !cut.contains(&route.region) && !links.is_shaky(now, to) && !overflows;
             is_fit.then(|| (links.is_thin(now, to), trip, to))
         };
         let mut helpers: Vec<_> =
@@ -166,7 +168,10 @@ impl Abroad {
         for region in cut {
             let route = self.route_to(region);
             let room = route.and_then(|it| links.room(it.key, errand.plane));
-            if room.is_some_and(|it| it.is_congested(now)) {
+            // On a link that comes and goes, the transport's repeats and pauses look like a queue.
+            let flaps =
+                |it: &Route| it.entries(errand.plane).iter().any(|to| links.flaps(now, *to));
+            if room.is_some_and(|it| it.is_congested(now)) && !route.is_some_and(flaps) {
                 continue;
             }
             let may_ask = |helper: &Route| route.is_none_or(|it| it.may_ask(now, &helper.region));

@@ -124,7 +124,7 @@ impl Push {
                 let (abroad, links) = self.abroad(directory);
                 let asked = |route: &Route| regions.iter().any(|name| *name == *route.region);
                 for errand in errands.filter(|it| !(it.is_heavy && it.is_spare())) {
-                    abroad.enter_directly(now, &errand, asked, links);
+                    abroad.enter_directly(now, &Errand { is_detour: true, ..errand }, asked, links);
                 }
                 let is_cut = |name: &String| {
                     let way = abroad.route_to(name).map(|route| route.way(now, plane, links));
@@ -213,6 +213,10 @@ impl Push {
     /// Sends what may have been lost on its way to a region through another. Waiting to be sure would
     /// take several round trips.
     pub(super) fn hedge(&mut self, now: Micros, overdue: Vec<Errand>, directory: &Directory) {
+        // A full link of this region's own makes every answer overdue, and each detour would leave by it.
+        if self.has_thin_link(now) && self.links.has_many_regions() {
+            return;
+        }
         for errand in worth_resending(now, overdue).filter(|errand| !errand.is_heavy) {
             if let Goal::Region(region) = &errand.goal {
                 let (abroad, links) = self.abroad(directory);

@@ -1,10 +1,13 @@
 //! Tells a region that a link into it is full. Only the exits at the other end can measure that. They
 //! say so to the first entry, which fetches for its region from then on, and tells the rest.
+//!
+//! If many regions say so, the thin link is this region's own.
 
 use std::collections::BTreeMap;
 
 use super::Push;
 use super::message::{Batch, Duty, Message, Offer};
+use super::trust::Trust;
 use crate::ids::{Address, MILLI, Micros, SECOND};
 use crate::overlay::FullLink;
 use crate::overlay::directory::Directory;
@@ -12,6 +15,8 @@ use crate::txn::Fragment;
 
 /// The least time between two notices to the region: with news, and without.
 const GAPS: [Micros; 2] = [50 * MILLI, SECOND];
+/// How long a region's own link then counts as thin: at first, and at most.
+const THIN: (Micros, Micros) = (60 * SECOND, 960 * SECOND);
 
 #[derive(Default)]
 pub struct FullLinks {
@@ -22,6 +27,13 @@ pub struct FullLinks {
     told: BTreeMap<String, bool>,
     told_at: Micros,
     forget_at: Micros,
+}
+
+/// Whether so many full links show that the one which they share is.
+fn note_full(own_link: &mut Trust, now: Micros, count: usize, directory: &Directory) {
+    if 3 * count > directory.regions().len() && !own_link.is_lacking(now) {
+        own_link.lose(now, THIN);
+    }
 }
 
 impl Push {
@@ -35,6 +47,7 @@ impl Push {
         let Some(sender) = directory.region_of(from) else { return };
         let FullLinks { heard, untold, told, told_at, forget_at } = &mut self.full_links;
         if sender == directory.region() {
+            note_full(&mut self.links.own_link, now, regions.len(), directory);
             let known = regions.into_iter().filter(|it| directory.regions().contains_key(&*it.0));
             return heard.extend(known.map(|(region, is_overloaded)| FullLink {
                 region,
@@ -57,6 +70,7 @@ impl Push {
         }
         *told_at = now;
         told.append(untold);
+        note_full(&mut self.links.own_link, now, told.len(), directory);
         let (duty, batch, full) = (Duty::Probe, Batch::default(), Vec::from_iter(told.clone()));
         let notice = Message::Work { ask: None, number: 0, duty, batch, lane: None, full };
         let others =

@@ -45,8 +45,10 @@ const ASK_BYTES: usize = 32 << 10;
 const FEW_REGIONS: usize = 8;
 /// How often it asks where writes depend on one link or its room is in question, and the slack before it
 /// takes a detour. Seldom asks let a queue grow unseen, and a detour would add to that.
-const WATCHES: [Watch; 2] =
-    [Watch { gap: 40 * MILLI, slack: SLACK }, Watch { gap: 200 * MILLI, slack: 130 * MILLI }];
+const WATCHES: [Watch; 2] = [
+    Watch { gap: 40 * MILLI, slack: SLACK, spare_gap: 250 * MILLI },
+    Watch { gap: 200 * MILLI, slack: 130 * MILLI, spare_gap: SECOND },
+];
 const REMEMBERED_ASKS: usize = 32;
 /// On a thin link, a longer transaction would fill the queue by itself.
 const THIN_TXN_BYTES: u32 = 16 << 10;
@@ -65,6 +67,8 @@ const GRID: Micros = 20 * MILLI;
 struct Watch {
     gap: Micros,
     slack: Micros,
+    /// How often it asks where spare copies go.
+    spare_gap: Micros,
 }
 
 /// Where a message goes, and whether that is in the sender's own labelled region.
@@ -74,6 +78,15 @@ pub struct Target {
     pub near: bool,
 }
 
+/// A batch for another region.
+pub struct Cargo {
+    pub batch: Batch,
+    /// It takes only the room that others leave.
+    pub is_heavy: bool,
+    /// Its first sender could not get through, which a full link explains as well as a cut does.
+    pub is_detour: bool,
+}
+
 struct Link<T> {
     near: bool,
     asked: Option<Micros>,
@@ -81,6 +94,8 @@ struct Link<T> {
     watch: Watch,
     /// When the asks went that are later than the last to be answered. Only far links list them.
     asks: VecDeque<Micros>,
+    /// When the latest ask went that has been answered.
+    answered_up_to: Micros,
     /// When the ask went that is on its way in the bulk lane.
     bulk_asked: Option<Micros>,
     /// While an answer is awaited: until when, and after how many asks.
@@ -125,6 +140,7 @@ impl<T> Default for Link<T> {
             bytes_since_ask: 0,
             watch: WATCHES[0],
             asks: VecDeque::new(),
+            answered_up_to: 0,
             bulk_asked: None,
             awaited: None,
             unconfirmed: VecDeque::new(),
@@ -166,11 +182,12 @@ impl<T> Link<T> {
     }
 
     fn is_ask_due(&self, now: Micros, duty: &Duty, rooms: &Rooms) -> bool {
-        let is_watched = duty.plane().is_some_and(|plane| {
-            !self.near
-                && (plane == Plane::First || rooms.any(self.ways, |it| it.is_in_question(now)))
+        let gap = duty.ask_gap().min(match duty.plane().filter(|_| !self.near) {
+            None => Micros::MAX,
+            Some(Plane::First) => self.watch.gap,
+            Some(_) if rooms.any(self.ways, |it| it.is_in_question(now)) => self.watch.gap,
+            Some(_) => self.watch.spare_gap,
         });
-        let gap = if is_watched { self.watch.gap.min(duty.ask_gap()) } else { duty.ask_gap() };
         self.bytes_since_ask >= ASK_BYTES || self.asked.is_none_or(|at| now >= at + gap)
     }
 
@@ -212,6 +229,8 @@ pub struct Links<T> {
     /// What silent links have not taken, and when the next of it goes after all.
     withheld: BTreeMap<Address, (Micros, VecDeque<(Duty, Batch)>)>,
     pub weights: Weights,
+    /// It is lacking while this region's own link to the others counts as thin.
+    pub own_link: Trust,
     rooms: Rooms,
     uplinks: [Uplink; PLANES.len()],
     /// How many the fleet has.
@@ -242,6 +261,7 @@ impl<T: Clone> Links<T> {
             timers,
             withheld,
             weights,
+            own_link: Trust::default(),
             rooms,
             uplinks: Default::default(),
             regions: 1,
@@ -282,6 +302,11 @@ impl<T: Clone> Links<T> {
         self.links.get(&addr).is_some_and(|link| link.is_overdue() || link.trust.is_lacking(now))
     }
 
+    /// Whether the link to a peer has failed again and again.
+    pub fn flaps(&self, now: Micros, addr: Address) -> bool {
+        self.links.get(&addr).is_some_and(|link| link.trust.is_chronic(now, DISTRUST))
+    }
+
     /// Whether the link to a peer has no room for other regions' work.
     pub fn is_thin(&self, now: Micros, addr: Address) -> bool {
         self.links.get(&addr).is_some_and(|link| self.rooms.any(link.ways, |it| it.is_thin(now)))
@@ -295,8 +320,12 @@ impl<T: Clone> Links<T> {
         regions: impl ExactSizeIterator<Item = RegionKey>,
     ) -> &Uplink {
         let uplink = &mut self.uplinks[plane as usize];
-        uplink.review(now, (&self.rooms, plane), regions);
+        uplink.review(now, (&self.rooms, plane), self.own_link.is_lacking(now), regions);
         uplink
+    }
+
+    pub fn has_many_regions(&self) -> bool {
+        self.regions > FEW_REGIONS
     }
 
     pub fn hands_over(&self, now: Micros) -> bool {
@@ -334,21 +363,21 @@ impl<T: Clone> Links<T> {
         Some((usual + link.jitter).max(link.unanswered_since.map_or(0, |since| now - since)))
     }
 
-    /// Sends what the link has room for of a batch for another region. One that `is_heavy` takes only
-    /// the room that others leave.
+    /// Sends what the link has room for of a batch for another region.
     pub fn send_abroad(
         &mut self,
         now: Micros,
         (region, addr, duty): (RegionKey, Address, Duty),
-        (batch, is_heavy): (Batch, bool),
+        Cargo { batch, is_heavy, is_detour }: Cargo,
         mut fallback: Option<T>,
     ) {
+        let watch = WATCHES[usize::from(self.has_many_regions())];
         let (to, link) = (Target { addr, near: false }, self.links.entry(addr).or_default());
         let (is_spare, plane) = (duty.is_spare(&batch), duty.plane().unwrap_or(Plane::First));
         let weight = |fragment: &_| self.weights.of(now, plane, fragment);
         let room = self.rooms.get_mut(region, plane);
         room.lift_lapsed_limit(now);
-        link.watch = WATCHES[usize::from(self.regions > FEW_REGIONS)];
+        link.watch = watch;
         (link.ways.region, link.ways.planes[plane as usize]) = (region, true);
         let parts = if is_spare && !room.takes_spare(now) {
             [None, None]
@@ -361,13 +390,15 @@ impl<T: Clone> Links<T> {
         } else {
             [Some(batch), None]
         };
+        let is_expendable = is_spare || is_detour && !room.is_clear(now);
         let [light, heavy] = parts;
         let heavy = heavy.filter(|_| !is_spare);
-        if light.is_none() && heavy.is_none() && link.is_ask_due(now, &duty, &self.rooms) {
-            return self.probe(now, to);
+        let asks_apart = light.is_none() && heavy.is_none() || is_spare && room.is_in_question(now);
+        if asks_apart && link.is_ask_due(now, &duty, &self.rooms) {
+            self.probe(now, to);
         }
         if let Some(batch) = light {
-            let lane = if is_spare { Lane::Spare } else { Lane::Datagram };
+            let lane = if is_expendable { Lane::Spare } else { Lane::Datagram };
             self.send_on(now, (to, Some(lane)), duty.clone(), batch, fallback.take());
         }
         if let Some(batch) = heavy {
@@ -429,6 +460,8 @@ impl<T: Clone> Links<T> {
             self.rooms.each(link.ways, Room::on_sent);
         }
         let ask = asks.then_some(now as u32);
+        // The transport drops a spare copy at a queue, and would so drop the ask that shows that queue.
+        let lane = if asks && lane == Some(Lane::Spare) { Some(Lane::Datagram) } else { lane };
         let first =
             (asks && link.ways.planes[0]).then(|| self.rooms.get(link.ways.region, Plane::First));
         let full = Vec::from_iter(
@@ -452,6 +485,7 @@ impl<T: Clone> Links<T> {
         // The batch after the last that is missing has just made a round trip.
         let shown_by = numbers.last().filter(|it| link.sending.is_news(**it));
         let sent = shown_by.and_then(|it| link.sending.sent_at(it.wrapping_add(1)));
+        let sent = sent.filter(|at| *at >= link.answered_up_to);
         self.rooms.each(link.ways, |room| room.on_missed(now, news, sent.map(|at| now - at)));
         for &number in numbers {
             // What a full link has dropped, it would drop again.
@@ -496,13 +530,25 @@ impl<T: Clone> Links<T> {
             self.rooms.each(link.ways, |it| it.on_backlog(now));
         }
         let asked_at = now.saturating_sub(sample);
+        // A queue keeps the order. An answer that was overtaken has been lost, and sent again.
+        if !link.near && link.answered && asked_at < link.answered_up_to {
+            return;
+        }
+        link.answered_up_to = asked_at;
+        // What a full link does not drop, it delays.
+        let is_late = sample > link.quickest.saturating_add(QUEUED);
         // A peer that only stood still answers the earliest asks first, and a full link loses asks too.
-        let was_out = link.doubted || link.awaited.is_some_and(|(_, tries)| tries >= TRIES);
+        let lost_asks = link.asks.iter().take_while(|at| **at < asked_at).count();
+        let was_out = link.doubted
+            || link.awaited.is_some_and(|(_, tries)| tries >= TRIES)
+            || link.is_overdue() && lost_asks > 1 && !is_late;
         let has_lost_asks = link.unanswered_since.is_some_and(|it| asked_at > it + 2 * SLACK);
         let silent_since = link.unanswered_since.unwrap_or(now);
-        let is_full =
-            self.rooms.any(link.ways, |it| it.is_full(now) || it.has_news_since(silent_since));
-        if was_out && has_lost_asks && !link.near && !is_full {
+        let is_full = self
+            .rooms
+            .any(link.ways, |it| it.is_full(now) || is_late && it.has_news_since(silent_since));
+        let relapses = link.trust.is_chronic(now, DISTRUST) && !is_late;
+        if was_out && has_lost_asks && !link.near && (!is_full || relapses) {
             link.trust.lose(now, DISTRUST);
             self.rooms.each(link.ways, |room| room.on_return(now));
         }
@@ -587,13 +633,17 @@ impl<T: Clone> Links<T> {
             let Some(link) = self.links.get_mut(&addr) else { continue };
             match link.awaited.filter(|awaited| awaited.0 == due) {
                 None => {}
-                Some((_, TRIES..)) => lost.extend(link.doubt()),
+                // Another entry lies behind the same full link, and what went to it would cross twice.
+                Some((_, TRIES..)) if !self.rooms.any(link.ways, |it| it.overflows(now)) => {
+                    lost.extend(link.doubt());
+                }
                 Some((_, tries)) => {
                     link.late_since.get_or_insert(now);
                     if tries == 1 && !link.near {
                         overdue.extend(link.unconfirmed.iter().map(|it| it.1.clone()));
                     }
-                    self.timers.push(Reverse((link.wait(now, tries + 1, &self.rooms), addr)));
+                    self.timers
+                        .push(Reverse((link.wait(now, TRIES.min(tries + 1), &self.rooms), addr)));
                     let near = link.near;
                     self.probe(now, Target { addr, near });
                 }

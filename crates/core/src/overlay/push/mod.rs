@@ -32,7 +32,7 @@ use self::abroad::Abroad;
 use self::exits::Exits;
 use self::full_links::FullLinks;
 use self::home::Tail;
-use self::links::{Links, Target, Unconfirmed};
+use self::links::{Cargo, Links, Target, Unconfirmed};
 pub use self::message::Message;
 use self::message::{Batch, Beat, Offer, PLANES, Plane, is_large};
 use self::queues::{Arrival, Batcher, Pacer, Served, Spares};
@@ -73,15 +73,17 @@ struct Errand {
     since: Micros,
     /// Its origins send so much that it crosses once, in the room that others leave.
     is_heavy: bool,
+    /// This node is a third region's helper.
+    is_detour: bool,
 }
 
 impl Errand {
     fn new(now: Micros, goal: Goal, plane: Plane, batch: Batch) -> Self {
-        Self { goal, plane, batch, since: now, is_heavy: false }
+        Self { goal, plane, batch, since: now, is_heavy: false, is_detour: false }
     }
 
-    fn cargo(&self) -> (Batch, bool) {
-        (self.batch.clone(), self.is_heavy)
+    fn cargo(&self) -> Cargo {
+        Cargo { batch: self.batch.clone(), is_heavy: self.is_heavy, is_detour: self.is_detour }
     }
 
     /// Whether the first plane carries the same batch.
@@ -410,6 +412,10 @@ impl Push {
         PLANES
             .iter()
             .any(|plane| self.links.room(route.key, *plane).is_some_and(|it| it.is_thin(now)))
+    }
+
+    pub fn has_thin_link(&self, now: Micros) -> bool {
+        self.links.own_link.is_lacking(now)
     }
 
     pub fn take_full_links(&mut self) -> Vec<FullLink> {

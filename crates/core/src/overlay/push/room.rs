@@ -24,6 +24,8 @@ const EPOCH: Micros = 300 * SECOND;
 /// How long spare copies stay away after the first queue, the second, and so on. They then return
 /// over twice that time, so that the next queue grows slowly.
 const PAUSES: [Micros; 4] = [2 * SECOND, 8 * SECOND, 32 * SECOND, 64 * SECOND];
+/// A link that has dropped batches and stays full for this long has next to no room. It skips the first pause.
+const SEVERE: Micros = SECOND;
 /// A queue that comes later than this after they are all back counts as the first again.
 const FORGIVEN: Micros = 30 * SECOND;
 /// A link that has been full twice counts as thin for this long.
@@ -99,6 +101,8 @@ pub struct Room {
     busy_since: Option<(Micros, u32)>,
     /// When the link was last full, and which of the pauses followed.
     full: Option<(Micros, usize)>,
+    /// When that spell began.
+    full_since: Micros,
     /// The thousandths of a spare copy that may go.
     credit: u64,
     /// The batches that were sent since loss was last judged, and those that were missed.
@@ -155,8 +159,11 @@ impl Room {
         if let (sent @ SAMPLE.., missed) = self.sample {
             self.is_losing = 100 * missed >= sent * OVERFLOWING[usize::from(!has_queue)];
             self.sample = (0, 0);
-        } else if queue <= QUEUED && self.sample.1 == 0 {
-            self.is_losing = false;
+        } else if queue <= QUEUED
+            && (self.sample.1 == 0 || self.dropped_at.is_some_and(|at| now > at + JAMMED))
+        {
+            // A heavy origin's batches go by TCP and are not counted, so the sample may never fill.
+            (self.is_losing, self.sample.1) = (false, 0);
         }
         let (since, answers) = self.busy_since.unwrap_or((now, 0));
         self.busy_since = (queue > YIELDED.0).then_some((since, answers + 1));
@@ -175,8 +182,12 @@ impl Room {
     }
 
     fn on_full(&mut self, now: Micros) {
+        if self.full.is_none_or(|(at, _)| now > at + RESPITE) {
+            self.full_since = now;
+        }
+        let is_severe = now >= self.full_since + SEVERE && self.has_dropped(now);
         let pause = match self.full {
-            Some((at, pause)) if now < at + PAUSES[pause] => pause,
+            Some((at, pause)) if now < at + PAUSES[pause] => pause.max(is_severe.into()),
             Some((at, pause)) if now < at + 3 * PAUSES[pause] + FORGIVEN => pause + 1,
             _ => 0,
         };
@@ -229,6 +240,16 @@ impl Room {
     pub fn is_congested(&self, now: Micros) -> bool {
         self.full.is_some_and(|(at, _)| now < at + CONGESTED)
             || self.late_since.is_some_and(|since| now < since + JAMMED)
+    }
+
+    /// Whether it is full just now, and has lost a batch.
+    pub fn overflows(&self, now: Micros) -> bool {
+        self.has_dropped(now) && self.is_congested(now)
+    }
+
+    /// Whether an answer has just come promptly.
+    pub fn is_clear(&self, now: Micros) -> bool {
+        self.late_since.is_none() && now < self.answered_at + RESPITE
     }
 
     fn is_queued(&self, now: Micros) -> bool {
@@ -299,6 +320,17 @@ mod tests {
             .into_iter()
             .for_each(|it| room.on_answer(2 * SECOND, ROUND_TRIP + it * MILLI));
         assert!(room.takes_spare(2 * SECOND) && !room.is_thin(2 * SECOND));
+    }
+
+    #[test]
+    fn an_old_loss_does_not_last_while_only_uncounted_batches_go() {
+        let mut room = Room::default();
+        answer(&mut room, 0..SECOND, 0, false);
+        (0..SAMPLE).for_each(|_| room.on_sent());
+        room.on_missed(SECOND, SAMPLE as usize, Some(ROUND_TRIP));
+        room.on_missed(SECOND, 1, Some(ROUND_TRIP));
+        answer(&mut room, SECOND..20 * SECOND, 0, true);
+        assert!(!room.is_overloaded() && !room.is_thin(20 * SECOND));
     }
 
     #[test]

@@ -21,6 +21,11 @@ impl Trust {
         self.lacking_until = now + self.span;
     }
 
+    /// Whether it is lacking after a third failure, or a later one.
+    pub fn is_chronic(&self, now: Micros, spans: (Micros, Micros)) -> bool {
+        self.is_lacking(now) && self.span >= 4 * spans.0
+    }
+
     pub fn is_lacking(&self, now: Micros) -> bool {
         now < self.lacking_until
     }

@@ -25,6 +25,7 @@ impl Uplink {
         &mut self,
         now: Micros,
         (rooms, plane): (&Rooms, Plane),
+        is_said_to_be_thin: bool,
         regions: impl ExactSizeIterator<Item = RegionKey>,
     ) {
         if now < self.review_at || self.hands_over(now) {
@@ -38,7 +39,10 @@ impl Uplink {
         }
         (self.review_at, self.is_thin) = (now + REVIEW_GAP, count > 1 && 4 * thin > 3 * count);
         // A node that is short of CPU hears late from everywhere too, but loses nothing.
-        if count >= WORTH_HANDING_OVER && 2 * full > count && 4 * dropping >= count {
+        let overflows = 2 * full > count && 4 * dropping >= count;
+        // Spare copies get too few answers to show that in time, and lose little by a detour.
+        let is_confirmed = is_said_to_be_thin && (plane != Plane::First || dropping > 1);
+        if count >= WORTH_HANDING_OVER && (overflows || is_confirmed) {
             self.trust.lose(now, SPANS);
         }
     }

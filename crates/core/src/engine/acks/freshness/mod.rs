@@ -8,13 +8,16 @@
 //! The voters cannot answer every node of a large fleet. So one node of each group asks them. The
 //! others ask that one, which also says how stale it is itself. A node that is not kept fresh in
 //! this way asks the voters too.
+//!
+//! A position grows with the fleet, so few of them may cross a thin link. Asking less never makes a node
+//! seem fresher than it is.
 
 mod elapsed;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::elapsed::Elapsed;
-use crate::consensus::Consensus;
+use crate::consensus::{Consensus, majority};
 use crate::engine::Now;
 use crate::engine::node::Node;
 use crate::fleet_state::{Awaited, FleetState};
@@ -27,6 +30,12 @@ const PERIOD: Micros = SECOND;
 const LOOK: Micros = 100 * MILLI;
 /// A node that is staler than this no longer relies on its group alone.
 const RELIES_WITHIN: Micros = 2500 * MILLI;
+/// While it is fresher than this, its last round of questions was enough.
+const THRIFTY_WITHIN: Micros = 1500 * MILLI;
+/// A node that is stale behind its thin link asks the voters this many times less often.
+const BEHIND_THRIFT: usize = 4;
+/// How long a voter is spared that has said that its link is thin.
+const SPARING: Micros = 60 * SECOND;
 
 /// The most positions of one peer that are kept until they are reached.
 const MAX_AHEAD: usize = 16;
@@ -40,6 +49,8 @@ pub struct Freshness {
     reached: BTreeMap<MemberId, Said>,
     /// Answers whose positions have not been reached, oldest first.
     ahead: BTreeMap<MemberId, VecDeque<(Said, Awaited)>>,
+    /// The voters with thin links, and until when that counts.
+    spared: BTreeMap<MemberId, Micros>,
     ask_at: Micros,
     asked_after_boot: Micros,
     look_at: Option<Micros>,
@@ -156,13 +167,39 @@ impl Freshness {
             return;
         }
         let head = node.head_of_group().filter(|head| *head != node.member);
-        let relies = head.is_some()
-            && self.staleness(node, consensus, now).is_some_and(|it| it < RELIES_WITHIN);
+        let staleness = self.staleness(node, consensus, now).unwrap_or(Micros::MAX);
+        // A region that is behind its thin link is stale as a whole, and their answers would keep it so.
+        let sharers = if head.is_some() { node.overlay.sharers(now.steady) } else { 1 };
+        let is_behind = !self.ahead.is_empty() && node.overlay.has_thin_link(now.steady);
+        let one_in = sharers * if is_behind { BEHIND_THRIFT } else { 1 };
+        let relies = head.is_some() && staleness < RELIES_WITHIN
+            || staleness >= THRIFTY_WITHIN && one_in > 1 && node.rng.usize(..one_in) > 0;
         let mut asked = BTreeSet::from_iter(head.into_iter().chain(self.doubted_voters(node)));
-        asked.extend(node.durable.voters().iter().filter(|it| !relies && **it != node.member));
+        if !relies {
+            asked.extend(self.voters_to_ask(node, now.steady, staleness < THRIFTY_WITHIN));
+        }
         for member in asked.into_iter().filter_map(|id| node.durable.member(id)) {
             node.out.send(member.member_info.address, Message::AskPosition(question));
         }
+    }
+
+    /// All the others. But while a majority `is_enough`, it leaves out a minority that lies beyond thin links.
+    fn voters_to_ask(&mut self, node: &Node, now: Micros, is_enough: bool) -> Vec<MemberId> {
+        self.spared.retain(|_, until| now < *until);
+        let seats = node.durable.voters();
+        let mut others = Vec::from_iter(seats.iter().copied().filter(|it| *it != node.member));
+        let is_abroad = |id: &MemberId| {
+            let member = node.durable.member(*id);
+            member.is_some_and(|it| node.member_info.is_in_other_region(&it.member_info))
+        };
+        let is_home_thin = node.overlay.has_thin_link(now);
+        let is_dear =
+            |id: &MemberId| (is_home_thin || self.spared.contains_key(id)) && is_abroad(id);
+        let last_asked =
+            |id: &MemberId| self.reached.get(id).map(|it| (!it.may_share_seat, it.asked_at));
+        others.sort_by_key(|id| (!is_dear(id), !self.spared.contains_key(id), last_asked(id)));
+        let most = if is_enough { seats.len() - majority(seats.len()) } else { 0 };
+        others.split_off(others.iter().take(most).take_while(|id| is_dear(id)).count())
     }
 
     pub fn position_for(
@@ -180,6 +217,7 @@ impl Freshness {
                 stale: self.staleness(node, consensus, now),
                 time: PeerTime { run: node.origin.0 as u32, steady: now.steady },
                 may_share_seat: node.may_share_seat(),
+                has_thin_link: node.overlay.has_thin_link(now.steady),
             })
         })
     }
@@ -200,6 +238,9 @@ impl Freshness {
         if run != node.origin.0 as u32 || asked_at > heard_at || node.durable.member(peer).is_none()
         {
             return;
+        }
+        if answer.has_thin_link {
+            freshness.spared.insert(peer, now.steady + SPARING);
         }
         let in_step = freshness.clock.compare(peer, time, asked_at, heard_at);
         if freshness.clock.at(now) > heard_at {

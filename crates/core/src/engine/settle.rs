@@ -79,8 +79,11 @@ impl Engine {
         if let Some(decree) = self.terms.take_proposal() {
             self.consensus.propose(now, TERM, decree, CHORE_TIMEOUT);
         }
-        for txn in self.terms.take_committed() {
-            self.swarms.push_own(&mut self.node, &mut self.inbox, now, &txn);
+        let committed = self.terms.take_committed();
+        for txn in &committed {
+            self.swarms.push_own(&mut self.node, &mut self.inbox, now, txn);
+        }
+        for txn in committed.into_iter().chain(self.terms.take_learnt()) {
             self.inbox.on_rebuilt(now, self.node.member_info.address, txn, &mut self.node.out);
         }
     }

@@ -24,6 +24,8 @@ pub struct Terms {
     surveys_at: Micros,
     /// Bundles that are committed, and have yet to be spread and applied.
     committed: Vec<Txn>,
+    /// Those that the leader spreads.
+    learnt: Vec<Txn>,
     proposal: Option<Decree>,
     is_proposing: bool,
     /// A decree that has passed, and waits for this node to apply its tail.
@@ -40,6 +42,7 @@ impl Terms {
             alert_until: 0,
             surveys_at: 0,
             committed: Vec::new(),
+            learnt: Vec::new(),
             proposal: None,
             is_proposing: false,
             passed: None,
@@ -70,7 +73,7 @@ impl Terms {
                 request.after.push(node.durable.schema_stamp());
             }
             Input::Message(_, Message::Forward { .. }) => self.alert_until = now + ALERT,
-            Input::Message(_, Message::Accept(it)) if !it.rows.is_empty() => {
+            Input::Message(_, Message::Accept(it, _)) if !it.rows.is_empty() => {
                 self.alert_until = now + ALERT
             }
             // The writer keeps only declared orders.
@@ -136,6 +139,10 @@ impl Terms {
         std::mem::take(&mut self.committed)
     }
 
+    pub fn take_learnt(&mut self) -> Vec<Txn> {
+        std::mem::take(&mut self.learnt)
+    }
+
     pub fn take_proposal(&mut self) -> Option<Decree> {
         self.proposal.take().inspect(|_| self.is_proposing = true)
     }
@@ -164,6 +171,7 @@ impl Terms {
                     }
                 }
                 Output::Publish(bundle) => self.committed.push(Txn::of_bundle(&bundle)),
+                Output::Learn(bundle) => self.learnt.push(Txn::of_bundle(&bundle)),
                 Output::Propose(_) if self.is_proposing => {}
                 Output::Propose(handover) => self.proposal = Some(Decree::Term(handover.into())),
                 Output::Task(task) => {

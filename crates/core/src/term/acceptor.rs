@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::{Bundle, Context, Ground, Holding, Message, Run, Task, Term, WINDOW_BYTES};
-use crate::ids::{Micros, OriginId, SECOND};
+use super::tally::Tally;
+use super::{Bundle, Context, Ground, Holding, Message, Output, Run, Task, Term, WINDOW_BYTES};
+use crate::ids::{MemberId, Micros, OriginId, SECOND};
 
 /// So that one voter with a bad link cannot end a sound term, it obeys others only after this silence.
 const LOYALTY: Micros = SECOND;
@@ -26,6 +27,11 @@ struct Progress {
     saved: u64,
     /// The slot that the leader has been told of.
     told: u64,
+    /// The acceptors that are told too, each with the last slot that its clients wait for.
+    waiting: BTreeMap<MemberId, u64>,
+    /// What this one has been told so, and the last slot that it has found committed.
+    accepted: Tally,
+    learnt: u64,
 }
 
 impl Acceptor {
@@ -62,7 +68,7 @@ impl Acceptor {
         self.tail(term).next_back().map_or(ground.applied(), |it| it.slot)
     }
 
-    pub fn on_accept(&mut self, cx: &mut Context, bundle: Arc<Bundle>) {
+    pub fn on_accept(&mut self, cx: &mut Context, bundle: Arc<Bundle>, waiting: &[MemberId]) {
         let Some(term) = cx.ground.term().filter(|it| it.id == bundle.term()) else { return };
         if !self.accepts(cx, term) {
             return cx.send(term.leader.member, Message::Declined { term: term.id });
@@ -72,11 +78,16 @@ impl Acceptor {
             self.current.told = 0;
             return;
         }
+        self.current.waiting.extend(waiting.iter().map(|it| (*it, bundle.slot)));
         let early = &mut self.current.early;
         early.insert(bundle.slot, bundle);
         while early.len() > 1 && early.values().map(|it| it.size()).sum::<usize>() > WINDOW_BYTES {
             early.pop_last();
         }
+    }
+
+    pub fn on_accepted(&mut self, from: MemberId, slot: u64) {
+        self.current.accepted.note(from, slot);
     }
 
     pub fn on_saved(&mut self, cx: &Context, term: OriginId, slot: u64) {
@@ -103,8 +114,21 @@ impl Acceptor {
         let slot = self.current.saved.max(cx.ground.applied());
         if slot > self.current.told {
             self.current.told = slot;
-            cx.send(term.leader.member, Message::Accepted { term: term.id, slot });
+            for member in self.current.waiting.keys().chain([&term.leader.member]) {
+                cx.send(*member, Message::Accepted { term: term.id, slot });
+            }
+            self.current.waiting.retain(|_, last| *last > slot);
         }
+        while let Some(bundle) = self.held.get(&(term.id, self.next_to_learn(cx.ground)))
+            && self.current.accepted.is_committed(term, bundle.slot)
+        {
+            self.current.learnt = bundle.slot;
+            cx.out.push(Output::Learn(bundle.clone()));
+        }
+    }
+
+    fn next_to_learn(&self, ground: &dyn Ground) -> u64 {
+        self.current.learnt.max(ground.applied()) + 1
     }
 
     pub fn on_stop(&mut self, cx: &mut Context, from: Run, term: OriginId) {

@@ -61,7 +61,8 @@ pub enum Message {
         slot: u64,
         results: Vec<(u64, Bytes)>,
     },
-    Accept(Arc<Bundle>),
+    /// With the other acceptors whose clients wait for it. Those are told of its saving, as the leader is.
+    Accept(Arc<Bundle>, Vec<MemberId>),
     /// The sender has saved or applied every bundle up to this one.
     Accepted {
         term: OriginId,
@@ -155,6 +156,8 @@ pub enum Output {
     Send(MemberId, Message),
     /// It is committed. Apply it, and spread it like any transaction.
     Publish(Arc<Bundle>),
+    /// It is committed. Apply it, and leave the spreading to the leader.
+    Learn(Arc<Bundle>),
     /// Try to pass this. If that fails, another proposal follows.
     Propose(Handover),
     Task(Task),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::desk::{Desk, NO_SLOT};
+use super::tally::Tally;
 use super::{
     Bundle, Context, Message, Output, PATIENCE, RETRY, Ran, Request, Run, Task, Term, WINDOW_BYTES,
 };
@@ -42,7 +43,7 @@ pub(super) struct Leader {
     declared: BTreeMap<OriginId, Micros>,
     /// The bundles that are not yet published, and when each was last offered.
     pending: VecDeque<(Arc<Bundle>, Micros)>,
-    accepted: BTreeMap<MemberId, u64>,
+    accepted: Tally,
 }
 
 struct Queued {
@@ -70,7 +71,7 @@ impl Leader {
             is_due: false,
             declared: BTreeMap::new(),
             pending: VecDeque::new(),
-            accepted: BTreeMap::new(),
+            accepted: Tally::default(),
         }
     }
 
@@ -121,7 +122,7 @@ impl Leader {
         for (bundle, offered) in &mut self.pending {
             if cx.now >= *offered + RETRY {
                 *offered = cx.now;
-                offer(cx, &self.term, &self.accepted, bundle);
+                offer(cx, &self.term, &self.accepted, (bundle, &[]));
             }
         }
         if cx.now >= self.tidies_at {
@@ -164,7 +165,10 @@ impl Leader {
         self.desk.reply(cx, self.slot, results);
         let deps = self.declare(deps);
         let bundle = Arc::new(Bundle { stamp, slot: self.slot, sealed, deps, rows });
-        offer(cx, &self.term, &self.accepted, &bundle);
+        let is_waiting =
+            |it: &&Run| **it != cx.me && batch.iter().any(|queued| queued.from == **it);
+        let waiting = self.term.acceptors.iter().filter(is_waiting).map(|it| it.member);
+        offer(cx, &self.term, &self.accepted, (&bundle, &Vec::from_iter(waiting)));
         self.pending.push_back((bundle, cx.now));
     }
 
@@ -182,20 +186,23 @@ impl Leader {
     }
 
     pub fn on_accepted(&mut self, cx: &mut Context, from: MemberId, slot: u64) {
-        let known = self.accepted.entry(from).or_default();
-        *known = slot.max(*known);
-        let holders = |slot| self.accepted.values().filter(|it| **it >= slot).count();
-        let is_committed = |slot| 2 * holders(slot) > self.term.acceptors.len();
+        self.accepted.note(from, slot);
+        let is_committed = |slot| self.accepted.is_committed(&self.term, slot);
         while let Some((bundle, _)) = self.pending.pop_front_if(|it| is_committed(it.0.slot)) {
             cx.out.push(Output::Publish(bundle));
         }
     }
 }
 
-fn offer(cx: &mut Context, term: &Term, accepted: &BTreeMap<MemberId, u64>, bundle: &Arc<Bundle>) {
+fn offer(
+    cx: &mut Context,
+    term: &Term,
+    accepted: &Tally,
+    (bundle, waiting): (&Arc<Bundle>, &[MemberId]),
+) {
     for Run { member, .. } in &term.acceptors {
-        if accepted.get(member).is_none_or(|slot| *slot < bundle.slot) {
-            cx.send(*member, Message::Accept(bundle.clone()));
+        if accepted.lacks(*member, bundle.slot) {
+            cx.send(*member, Message::Accept(bundle.clone(), waiting.into()));
         }
     }
 }

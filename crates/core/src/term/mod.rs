@@ -8,7 +8,8 @@
 //! 2. The [leader] runs requests on a private copy, and puts their effects in a *bundle*. Bundles are
 //!    the transactions of the term's origin, and their versions are the *slots*.
 //! 3. Each [acceptor] saves the bundle. Once most have, the leader publishes it.
-//! 4. The client's node answers once it has applied that bundle.
+//! 4. The client's node answers once it has applied that bundle. If it is an acceptor, it counts the others' answers
+//!    itself, which spares their way through the leader and the broadcast.
 //!
 //! A voter [closes](closer) a silent term. It stops the acceptors, and proposes the next term with
 //! the longest tail of bundles that they hold. A leader closes its own for one that is better [placed](placement).
@@ -25,6 +26,7 @@ mod io;
 mod leader;
 mod placement;
 mod spread;
+mod tally;
 
 use std::sync::Arc;
 
@@ -216,7 +218,7 @@ impl Participant {
     /// Keeps what a new term has sent too soon, which would otherwise have to be sent again.
     fn receive(&mut self, cx: &mut Context, from: Run, message: Message) {
         let (term, size) = match &message {
-            Message::Accept(bundle) => (bundle.term(), bundle.size()),
+            Message::Accept(bundle, _) => (bundle.term(), bundle.size()),
             Message::Forward { term, requests, .. } => {
                 (*term, requests.iter().map(|it| it.1.size()).sum())
             }
@@ -246,10 +248,12 @@ impl Participant {
                     self.forwarder.on_reply(term, slot, results);
                 }
             }
-            Message::Accept(bundle) => self.acceptor.on_accept(cx, bundle),
+            Message::Accept(bundle, waiting) => self.acceptor.on_accept(cx, bundle, &waiting),
             Message::Accepted { term, slot } => {
                 if let Some(leader) = self.leader_of(term) {
                     leader.on_accepted(cx, from.member, slot);
+                } else if self.place.is_some_and(|it| it.0 == term) {
+                    self.acceptor.on_accepted(from.member, slot);
                 }
             }
             Message::Declined { term } => {

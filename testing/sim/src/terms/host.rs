@@ -234,6 +234,9 @@ impl World {
                 self.ambush_leader(node, &bundle);
                 self.in_run(0, node, move |world| world.publish(node, Entry::Bundle(bundle)));
             }
+            Output::Learn(bundle) => self.in_run(0, node, move |world| {
+                world.on_entries(node, vec![Entry::Bundle(bundle)], Vec::new())
+            }),
             Output::Propose(handover) => {
                 let (base, delay) = (self.nodes[node].disk.place(), self.rng.u64(100..600));
                 self.in_run(delay, node, move |world| world.decide(node, base, handover));

@@ -42,12 +42,27 @@ struct Args {
     /// Another build's program
     #[arg(long)]
     meshrow: Option<String>,
+    /// Leave these out
+    #[arg(long, value_delimiter = ',')]
+    skip: Vec<Part>,
     /// Cargo passes it
     #[arg(long, hide = true)]
     bench: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Part {
+    Meshrow,
+    Lag,
+    Rates,
+    Crashes,
+}
+
 impl Args {
+    fn has(&self, part: Part) -> bool {
+        !self.skip.contains(&part)
+    }
+
     fn size(&self) -> u16 {
         if self.far { 7 } else { 3 }
     }
@@ -184,11 +199,12 @@ async fn drive(
             anyhow::Ok(times)
         })
     };
-    let times = try_join_all((0..clients).map(client))
-        .await?
-        .into_iter()
-        .collect::<Result<Vec<_>>>()?
-        .concat();
+    let outcomes = try_join_all((0..clients).map(client)).await?;
+    let errors = Vec::from_iter(outcomes.iter().filter_map(|it| it.as_ref().err()));
+    if let Some(first) = errors.first() {
+        return Ok(format!("FAILED for {} clients, such as with {first}", errors.len()));
+    }
+    let times = Vec::from_iter(outcomes.into_iter().flatten().flatten());
     Ok(format!(
         "{:.0}/s, {}",
         times.len() as f64 / began.elapsed().as_secs_f64(),
@@ -207,6 +223,9 @@ async fn measure(name: &str, nodes: &[Node]) -> Result<()> {
         }
     }
     println!("{name}, one claim at a time, on each node in turn: {}", percentiles(times));
+    if !ARGS.has(Part::Rates) {
+        return Ok(());
+    }
     let (few, many) = if ARGS.far { (400, 4000) } else { (48, 600) };
     for (work, clients) in [
         (Work::Claim, few),
@@ -270,14 +289,14 @@ async fn meshrow() -> Result<()> {
     pause(&nodes[2]).await?;
     sleep(ARGS.run()).await;
     let leader = async || clients[0].status().await?.leader.context("there is no leader");
-    for _ in 0..2 {
+    for _ in (0..2).filter(|_| ARGS.has(Part::Lag)) {
         let alone = plain_lag(&clients).await?;
         let claims = drive(&nodes, Work::Claim, 500, Some(Duration::from_millis(500)));
         let (lag, claims) = tokio::try_join!(plain_lag(&clients), claims)?;
         println!("plain lag alone: {alone}. Beside claims: {lag}. Those: {claims}");
     }
     measure(&format!("Meshrow led by {}", leader().await?), &nodes).await?;
-    for _ in 0..3 {
+    for _ in (0..3).filter(|_| ARGS.has(Part::Crashes)) {
         let leader = leader().await?;
         fleet.kill(&leader)?;
         let time = pause(&nodes[usize::from(leader == "n0")]).await?;
@@ -320,7 +339,9 @@ async fn etcd(program: &str) -> Result<()> {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    meshrow().await?;
+    if ARGS.has(Part::Meshrow) {
+        meshrow().await?;
+    }
     match &ARGS.etcd {
         Some(program) => etcd(program).await,
         None => Ok(()),

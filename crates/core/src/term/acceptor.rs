@@ -131,7 +131,8 @@ impl Acceptor {
         self.current.learnt.max(ground.applied()) + 1
     }
 
-    pub fn on_stop(&mut self, cx: &mut Context, from: Run, term: OriginId) {
+    /// Says whether it has obeyed.
+    pub fn on_stop(&mut self, cx: &mut Context, from: Run, term: OriginId) -> bool {
         let is_loyal = cx.ground.term().is_some_and(|it| {
             it.id == term
                 && self.accepts(cx, it)
@@ -139,10 +140,12 @@ impl Acceptor {
                 && cx.silence < LOYALTY
         });
         // Of a closed term it has kept nothing, so its answer would mislead.
-        if !is_loyal && cx.ground.end_of(term).is_none() {
+        let obeys = !is_loyal && cx.ground.end_of(term).is_none();
+        if obeys {
             let holding = self.stop(cx.ground, term);
             cx.send(from.member, Message::Stopped { term, holding });
         }
+        obeys
     }
 
     fn stop(&mut self, ground: &dyn Ground, term: OriginId) -> Holding {

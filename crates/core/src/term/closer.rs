@@ -9,6 +9,9 @@ use crate::ids::{MILLI, Micros, OriginId, SECOND};
 
 /// Each voter leaves this long to the one that is ranked before it.
 const STAGGER: Micros = 300 * MILLI;
+/// A close takes four round trips, and a second proposer would make both start over. So a voter that has obeyed
+/// another leaves it this long.
+const GIVE_WAY: Micros = 1_200 * MILLI;
 /// A proposal gets this long before the next.
 const DECREE_TIME: Micros = SECOND;
 
@@ -19,6 +22,8 @@ pub(super) struct Closer {
     answers: BTreeMap<Run, (Holding, Micros)>,
     asks_at: Micros,
     proposes_at: Micros,
+    /// When it first obeyed another closer, if it had not begun itself.
+    gave_way_at: Option<Micros>,
 }
 
 /// Why a leader closes its own term.
@@ -38,6 +43,12 @@ impl Closer {
         }
     }
 
+    pub fn on_obeyed(&mut self, cx: &Context, closer: Run) {
+        if self.asks_at == 0 && closer != cx.me {
+            self.gave_way_at.get_or_insert(cx.now);
+        }
+    }
+
     /// Asks for a term where there is none.
     pub fn open(&mut self, cx: &mut Context) {
         if cx.now >= self.proposes_at {
@@ -49,7 +60,11 @@ impl Closer {
     pub fn poll(&mut self, cx: &mut Context, term: &Term, wish: Option<Wish>, better: Option<Run>) {
         // An answer stays true, but its node may since have lost what this one would have to fetch.
         self.answers.retain(|_, (_, came)| cx.now < *came + PATIENCE);
-        let is_silent = cx.silence > SILENCE && cx.silence > SILENCE + cx.ground.rank() * STAGGER;
+        let has_waited = |turn| {
+            cx.silence > SILENCE + turn
+                && self.gave_way_at.is_none_or(|at| cx.now > at + GIVE_WAY + turn)
+        };
+        let is_silent = has_waited(0) && has_waited(cx.ground.rank() * STAGGER);
         if !(wish.is_some() || is_silent && cx.ground.voters().contains(&cx.me)) {
             return;
         }

@@ -23,6 +23,8 @@ pub(super) struct Forwarder {
     unsent: Vec<u64>,
     /// The attempts that have run in each term and slot, with their results.
     replies: BTreeMap<(OriginId, u64), Vec<(u64, Bytes)>>,
+    /// The highest attempt that has had a reply, and when that came.
+    replied: (u64, Micros),
     reviews_at: Micros,
     pub spread: Spread,
 }
@@ -57,9 +59,10 @@ impl Forwarder {
         self.attempts.insert(self.next, attempt);
     }
 
-    pub fn on_reply(&mut self, term: OriginId, slot: u64, results: Vec<(u64, Bytes)>) {
+    pub fn on_reply(&mut self, now: Micros, term: OriginId, slot: u64, results: Vec<(u64, Bytes)>) {
         for (number, result) in results {
             if self.attempts.get_mut(&number).is_some_and(|it| it.repeats_at.take().is_some()) {
+                self.replied = self.replied.max((number, now));
                 self.replies.entry((term, slot)).or_default().push((number, result));
             }
         }
@@ -72,11 +75,14 @@ impl Forwarder {
         let mut due = term.map_or_else(Vec::new, |term| self.take_unsent(cx, term));
         if cx.now >= self.reviews_at {
             self.reviews_at = cx.now + TICK / 2;
-            let is_unanswered = |it: &Attempt| {
-                it.repeats_at.is_some_and(|at| cx.now >= at)
+            // While replies keep coming in order, the link is only full, and repeats would fill it further.
+            let (replied, is_stuck) = (self.replied.0, cx.now >= self.replied.1 + REPEAT);
+            let is_unanswered = |(number, it): &(&u64, &Attempt)| {
+                (is_stuck || **number < replied)
+                    && it.repeats_at.is_some_and(|at| cx.now >= at)
                     && it.sent.map(|it| it.0) == term.map(|it| it.id)
             };
-            due.extend(self.attempts.iter().filter(|it| is_unanswered(it.1)).map(|it| *it.0));
+            due.extend(self.attempts.iter().filter(is_unanswered).map(|it| *it.0));
             self.give_up(cx, &due, if term.is_some() { SPREAD_TIME } else { PATIENCE });
         }
         let (Some(term), Some(&oldest)) = (term, self.attempts.keys().next()) else { return };

@@ -44,6 +44,8 @@ pub(super) struct Leader {
     /// The bundles that are not yet published, and when each was last offered.
     pending: VecDeque<(Arc<Bundle>, Micros)>,
     accepted: Tally,
+    /// When each acceptor last got further. While it does, what it lacks is only on its way.
+    advanced: BTreeMap<MemberId, Micros>,
 }
 
 struct Queued {
@@ -72,6 +74,7 @@ impl Leader {
             declared: BTreeMap::new(),
             pending: VecDeque::new(),
             accepted: Tally::default(),
+            advanced: BTreeMap::new(),
         }
     }
 
@@ -122,7 +125,12 @@ impl Leader {
         for (bundle, offered) in &mut self.pending {
             if cx.now >= *offered + RETRY {
                 *offered = cx.now;
-                offer(cx, &self.term, &self.accepted, (bundle, &[]));
+                for Run { member, .. } in &self.term.acceptors {
+                    let is_stuck = self.advanced.get(member).is_none_or(|at| cx.now >= at + RETRY);
+                    if is_stuck && self.accepted.lacks(*member, bundle.slot) {
+                        cx.send(*member, Message::Accept(bundle.clone(), Vec::new()));
+                    }
+                }
             }
         }
         if cx.now >= self.tidies_at {
@@ -167,8 +175,11 @@ impl Leader {
         let bundle = Arc::new(Bundle { stamp, slot: self.slot, sealed, deps, rows });
         let is_waiting =
             |it: &&Run| **it != cx.me && batch.iter().any(|queued| queued.from == **it);
-        let waiting = self.term.acceptors.iter().filter(is_waiting).map(|it| it.member);
-        offer(cx, &self.term, &self.accepted, (&bundle, &Vec::from_iter(waiting)));
+        let waiting =
+            Vec::from_iter(self.term.acceptors.iter().filter(is_waiting).map(|it| it.member));
+        for Run { member, .. } in &self.term.acceptors {
+            cx.send(*member, Message::Accept(bundle.clone(), waiting.clone()));
+        }
         self.pending.push_back((bundle, cx.now));
     }
 
@@ -186,23 +197,13 @@ impl Leader {
     }
 
     pub fn on_accepted(&mut self, cx: &mut Context, from: MemberId, slot: u64) {
+        if self.accepted.lacks(from, slot) {
+            self.advanced.insert(from, cx.now);
+        }
         self.accepted.note(from, slot);
         let is_committed = |slot| self.accepted.is_committed(&self.term, slot);
         while let Some((bundle, _)) = self.pending.pop_front_if(|it| is_committed(it.0.slot)) {
             cx.out.push(Output::Publish(bundle));
-        }
-    }
-}
-
-fn offer(
-    cx: &mut Context,
-    term: &Term,
-    accepted: &Tally,
-    (bundle, waiting): (&Arc<Bundle>, &[MemberId]),
-) {
-    for Run { member, .. } in &term.acceptors {
-        if accepted.lacks(*member, bundle.slot) {
-            cx.send(*member, Message::Accept(bundle.clone(), waiting.into()));
         }
     }
 }

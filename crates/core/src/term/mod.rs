@@ -245,7 +245,7 @@ impl Participant {
             }
             Message::Reply { to, term, slot, results } => {
                 if to == self.me.origin {
-                    self.forwarder.on_reply(term, slot, results);
+                    self.forwarder.on_reply(cx.now, term, slot, results);
                 }
             }
             Message::Accept(bundle, waiting) => self.acceptor.on_accept(cx, bundle, &waiting),
@@ -261,7 +261,13 @@ impl Participant {
                     leader.is_declined = true;
                 }
             }
-            Message::Stop { term } => self.acceptor.on_stop(cx, from, term),
+            Message::Stop { term } => {
+                if self.acceptor.on_stop(cx, from, term)
+                    && self.place.is_some_and(|it| it.0 == term)
+                {
+                    self.closer.on_obeyed(cx, from);
+                }
+            }
             Message::Stopped { term, holding } => self.closer.on_stopped(cx, from, term, holding),
             Message::Seek(stamps) => {
                 if cx.ground.holds(&stamps) {

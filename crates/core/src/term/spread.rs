@@ -22,6 +22,7 @@ pub(super) struct Spread {
 }
 
 struct Inquiry {
+    term: OriginId,
     stamps: Vec<HlcTimestamp>,
     began: Micros,
     asks_at: Micros,
@@ -68,6 +69,8 @@ impl Spread {
         term: &Term,
         awaited: impl Iterator<Item = &'a HlcTimestamp>,
     ) {
+        // The wait for a dead leader says nothing of how long the writes take.
+        self.inquiry.take_if(|it| it.term != term.id);
         if let Some(inquiry) = self.inquiry.take_if(|it| it.is_over(cx.now, term)) {
             inquiry.stamps.into_iter().for_each(|it| self.forget(it));
         }
@@ -78,7 +81,14 @@ impl Spread {
         if self.inquiry.is_none() {
             let stamps = Vec::from_iter(BTreeSet::from_iter(awaited.copied()));
             let (began, holders) = (cx.now, BTreeSet::new());
-            self.inquiry = Some(Inquiry { stamps, began, asks_at: began, holders, ends_at: None });
+            self.inquiry = Some(Inquiry {
+                term: term.id,
+                stamps,
+                began,
+                asks_at: began,
+                holders,
+                ends_at: None,
+            });
         }
         let Some(inquiry) = self.inquiry.as_mut().filter(|it| cx.now >= it.asks_at) else { return };
         inquiry.asks_at = cx.now + TICK;

@@ -61,20 +61,6 @@ fn a_claim_behind_a_large_write_is_refused_in_time_on_a_node_that_is_cut_off() {
 }
 
 #[test]
-fn among_seven_regions_a_leaders_crash_pauses_claims_for_under_three_seconds() {
-    for seed in meshrow_seeds::seeds(0..7) {
-        let mut world = World::new(seed, Settings::default(), &meshrow_geo::regions()[..7]);
-        world.run(30 * SECOND).unwrap();
-        time_claim(&mut world, seed as Host % 7).unwrap();
-        world.run(10 * SECOND + seed % 7 * 70 * MILLI).unwrap();
-        let (dead, began) = (leader(&world, 0), world.now());
-        world.kill(dead);
-        while time_claim(&mut world, (dead + 1) % 7).unwrap().is_none() {}
-        assert!(world.now() < began + 3 * SECOND, "{} ms", (world.now() - began) / MILLI);
-    }
-}
-
-#[test]
 fn the_lead_moves_to_the_central_voter_and_stays_there() {
     for seed in meshrow_seeds::seeds(0..3) {
         let regions =

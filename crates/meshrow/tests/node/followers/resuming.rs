@@ -60,10 +60,10 @@ async fn it_gets_the_rows_that_go_with_a_schema_change_of_another_table() {
 fn a_cancelled_stream_is_asked_for_again() {
     let site = Site::up(1, 1);
     let member = site.at("n0");
-    let stream = || member.get("/v1/activity").ok()["activity"][0].take();
+    let stream = || member.get("/v1/activity").ok()["activity"][0].clone();
     let mut id = serde_json::Value::Null;
     eventually("it is cancelled", || {
-        id = stream()["id"].take();
+        id = stream()["id"].clone();
         member.post(&format!("/v1/activity/{id}/cancel"), "").status == 200
     });
     eventually("there is another", || {

@@ -131,8 +131,8 @@ fn the_page_tells_a_hung_writer_from_an_outage_and_says_how_long_each_has_lasted
 #[ignore = "needs chromium on PATH"]
 fn every_page_shows_a_joiner_for_as_long_as_it_refuses_clients() {
     let fleet = fleet_of_format_6(3, 1);
-    write_much(&fleet.n(0));
-    fleet.converge();
+    let token = write_much(&fleet.n(0));
+    fleet.all().iter().for_each(|node| _ = node.rows_after(&token, "SELECT 1"));
     set_wan(&fleet, THIN_MBIT);
     fleet.run(Verb::Add { count: 1, region: Some("fra".into()), wait: Duration::ZERO }).unwrap();
     let mut browser = Browser::open(&fleet.n(0).url);

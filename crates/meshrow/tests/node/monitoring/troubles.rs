@@ -16,9 +16,15 @@ use crate::verdict::Hung;
 /// each other for down.
 pub const THIN_MBIT: f64 = 1.;
 
-pub fn write_much(node: &Http) -> String {
+const MUCH: u64 = 40_000;
+
+pub fn write_much(node: &Http) {
     let insert = "INSERT INTO items SELECT i, randomblob(1000) FROM n";
-    node.write(&format!("{} {insert}", numbers(40_000))).token()
+    node.write(&format!("{} {insert}", numbers(MUCH))).ok();
+}
+
+fn await_much(node: &Http) {
+    eventually("it has the large write", || node.count() == MUCH);
 }
 
 fn fleet_of_format_6(nodes: usize, regions: usize) -> TestFleet {
@@ -69,7 +75,8 @@ fn a_node_that_lacks_one_large_write_is_named_with_its_time_and_cause() {
     let node = fleet.n(0);
     let mut browser = Browser::open(&node.url);
     fleet.partition("n2").unwrap();
-    fleet.n(1).rows_after(&write_much(&node), "SELECT 1");
+    write_much(&node);
+    await_much(&fleet.n(1));
     set_wan(&fleet, THIN_MBIT);
     fleet.heal().unwrap();
     let cause = ", since a large transaction is still arriving";
@@ -96,7 +103,8 @@ fn a_node_that_lacks_one_large_write_is_named_with_its_time_and_cause() {
 fn a_node_that_lags_with_most_voters_says_so_and_does_not_blame_those_ahead() {
     let fleet = fleet_of_format_6(6, 3);
     set_wan(&fleet, THIN_MBIT);
-    fleet.n(3).rows_after(&write_much(&fleet.n(0)), "SELECT 1");
+    write_much(&fleet.n(0));
+    await_much(&fleet.n(3));
     let mut browser = Browser::open(&fleet.n(2).url);
     let text = browser.shows("lagging", &["4 of 6 behind", "Answers clients, but is "]);
     assert!(!text.contains("up to date"), "{text}");
@@ -131,8 +139,8 @@ fn the_page_tells_a_hung_writer_from_an_outage_and_says_how_long_each_has_lasted
 #[ignore = "needs chromium on PATH"]
 fn every_page_shows_a_joiner_for_as_long_as_it_refuses_clients() {
     let fleet = fleet_of_format_6(3, 1);
-    let token = write_much(&fleet.n(0));
-    fleet.all().iter().for_each(|node| _ = node.rows_after(&token, "SELECT 1"));
+    write_much(&fleet.n(0));
+    fleet.all().iter().for_each(await_much);
     set_wan(&fleet, THIN_MBIT);
     fleet.run(Verb::Add { count: 1, region: Some("fra".into()), wait: Duration::ZERO }).unwrap();
     let mut browser = Browser::open(&fleet.n(0).url);

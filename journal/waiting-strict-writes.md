@@ -26,8 +26,19 @@ One run of that test on a busy machine gave a p99 of 205 ms beside strict writes
 | All wait for a paused node | 57, 1,192 | 81% | 49, 55 | 12% |
 | Each writes again once it is confirmed | 2,645, 4,049 | 74% | 57, **616** | 27% |
 
-The last row still misses, and its cause is not traced. The engine is not the limit there.
+## Asking less often
+
+The last row misses. In another such run the node sent ten frames for each write, and its own writes reached a peer 0.9 s late on average. So the questions seem to delay the writes that they ask about, which brings more questions.
+
+[We tried](../experiments/strict/spaced-retries.patch) to lengthen the first retry by 0.1 ms for each waiting write. By then the machine was quieter, and the old code did not jam.
+
+| With 9,500 running writers | A peer's lag at p99, ms | Engine | Writes in 6 s | Their p99, ms |
+|---|---|---|---|---|
+| As it is | 173 | 91% | 164,000 | 442 |
+| With the patch, twice | 153; 190 | 56%; 53% | 150,000; 131,000 | **1,146; 620** |
+
+It spares the engine, but a lost question then costs its write a second. We left it out. It was not run on a machine as busy as the first.
 
 ## What is left
 
-Each write costs the engine a question to three peers or more, repeated after 100 ms, and their answers. Between three regions, 8,000 connections got 9,200 confirmations a second, where the round trip allows 36,000. We think that the questions fill the links' windows, and have not traced it. In a large fleet whose strict writes cannot be confirmed, 10,000 of them ask 24 peers each every second. That was not run. The third option would cure both.
+Each write costs a question to three peers or more, repeated after 100 ms, and their answers. In a large fleet whose strict writes cannot be confirmed, 10,000 of them ask 24 peers each every second. That was not run. The third option would cure both that and the jam.

@@ -109,3 +109,23 @@ fn tables_that_lose_their_triggers_to_others_get_them_back() {
     }
     assert!(u64::from(triggers(&node)) < 3 * TABLES);
 }
+
+#[test]
+fn a_table_that_a_rollback_takes_away_leaves_no_triggers_to_the_next_with_its_id() {
+    let [mut node, mut peer] = fleet("CREATE TABLE t (k INTEGER PRIMARY KEY)");
+    let (theirs, stamp) = (peer.write(1, &["INSERT INTO t VALUES (1)"]), node.stamp(2));
+    let change = meshrow_schema::plan(node.db.catalog(), &["CREATE TABLE w (k PRIMARY KEY, a)"]);
+    node.db.begin().unwrap();
+    assert!(node.db.apply_schema(&change.unwrap().encode()).unwrap());
+    let insert = statements(&["INSERT INTO w VALUES (1, 1)"]);
+    node.db.run_local(&insert, stamp, &Limits::default()).unwrap();
+    // A peer's row ends SQLite's own transaction, so the batch's rollback leaves the triggers.
+    node.db.apply_rows(theirs.stamp, &theirs.rows).unwrap();
+    node.db.rollback().unwrap();
+    assert_eq!(triggers(&node), 0);
+    [&mut node, &mut peer]
+        .into_iter()
+        .for_each(|it| it.migrate("CREATE TABLE w (k PRIMARY KEY, b, c)"));
+    peer.apply(&[&node.write(3, &["INSERT INTO w VALUES (1, 2, 3)"])]);
+    assert_eq!(peer.rows("w"), ["1 2 3"]);
+}

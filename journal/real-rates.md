@@ -1,10 +1,10 @@
 # The rates of real nodes, and second runs that wait
 
-**In short.** A node's own rows now reach 100,000 to 130,000 a second on four cores, where they reached 97,000, and 0.5.0 about 70,000. Every target for four and eight cores is still missed. Real nodes also showed two faults that no run of the store alone could: a sound link was judged full, and the benchmark's run for peers' rows measured a feeder.
+**In short.** On four cores a real node took up to 211,000 of its peers' rows a second, where 0.5.0 took 130,000. It takes about 100,000 of its own, against 74,000 to 95,000. **Every rate target is still missed,** two cores are a tenth slower than in 0.5.0, and lag still sometimes jumps to 2 s below those rates. [The last table](#against-050) has the figures.
 
 ## How it was measured
 
-[`experiments/rate/run`](../experiments/rate/run) offers real nodes the edge host's workload for 6 s, on 4M rows **in memory**. It counts the rows that the first node applies, and each thread's time. The programs took turns on an idle 32-core EPYC. The same program's cost for a row differs by up to a quarter between runs there.
+[`experiments/rate/run`](../experiments/rate/run) offers real nodes the edge host's workload for 6 or 7 s, on 4M rows **in memory**. It counts the rows that the first node applies, and each thread's time. The programs took turns on an idle 32-core EPYC. The same program's cost for a row differs by up to a quarter between runs there.
 
 ## Where we began
 
@@ -79,9 +79,47 @@ Two cores run none of the new code, so their rows show the noise.
 
 1. We blamed the pace of heavy clients. But that needs two peers, and the fleet had one.
 2. We blamed a lost answer in the bulk lane, whose limit is four seconds. A breakpoint there was never reached.
-3. The same runs reported 200 to 400 batches missing, on a link that loses none. A link counts as losing until 32 more numbered batches have gone, and a busy origin's batches then go by TCP, without numbers. So the verdict stood, and after three seconds the origin was left to pulls.
+3. The same runs reported 200 to 400 batches missing, on a link that loses none. A link counts as losing until 32 more numbered batches have gone, and a busy origin's batches then go by TCP, without numbers. So the verdict stood, and after three seconds the origin was left to pulls. The verdict now ends 250 ms after the last loss. A unit test shows the fault, but **that has not cured all of the stalls**: see below.
 
 **The run for peers' rows measured one feeder.** The workload gives its busiest node half of the writes, so no fleet passed twice a node's own rate: 142,000 to 172,000, with the measured node's writer 72 to 76% busy. `--write-evenly` now deals them out. A search also gives the disk to the measured node alone.
+
+## Against 0.5.0
+
+2011e94c and 3c6d328c, with LTO, both of those changes and the new checkpoints. The build also had the patch below, switched off. Each turn offered a higher rate for 7 s. Cells give the thousands of rows a second that were taken, and the p99 lag in ms, of which the network has 48, or 113 for peers' rows.
+
+| | Cores | Offered | 0.5.0 | Now | Target at 250 ms |
+|---|---|---|---|---|---|
+| Peers' rows | 4 | 160 | 132; 3,290 | 166; 2,777 | 300 |
+| | | 200 | 129; 6,415 | 211; 1,462 | |
+| | | 240 | 129; 7,559 | 131; 5,414 | |
+| Half of each | 4 | 120 | 105; 1,357 | 122; **214** | 200 |
+| | | 145 | 106; 3,750 | 142; 807 | |
+| | | 170 | 119; 4,025 | 141; 1,829 | |
+| Own rows | 2 | 58 | 57; **89** | 58; 2,261 | 75 |
+| | | 66 | 69; 365 | 63; 589 | |
+| | | 76 | 76; 274 | 68; 1,475 | |
+| | 4 | 85 | 95; 604 | 87; 2,444 | 140 |
+| | | 105 | 77; 2,646 | 98; 1,970 | |
+| | | 125 | 74; 4,862 | 100; 2,090 | |
+| | 8 | 100 | 91; 727 | 101; **161** | 250 |
+| | | 120 | 89; 2,395 | 119; **240** | |
+| | | 140 | 87; 3,798 | 123; 1,276 | |
+
+- **A peer's row takes the writer 3.0 to 3.8 µs, and took 6.5 to 7.1.** At 211,000 a second the writer was 63% busy, and the node used two of its four cores. So its CPU would allow about 330,000, which no run has shown. Something else bounds these runs: the four feeders, their pace, or the links. At 240,000 the fleet fell to 131,000, and we do not know why.
+- **Own rows cost half as much again as in 0.5.0** while they are evaluated: 34 to 38 µs against 21 to 25. The 129,000 above did not recur.
+- **Two cores are still slower.** The writer takes 14.0 to 15.7 µs against 12.5 to 15.8. Two profiles had the same shape, and we found no cause.
+- **Runs at 58,000 and 85,000 took all that was offered, and yet had a lag of over 2 s.** That looks like the link's stall again. Its transport also drops spare copies by itself, and those count as lost. We did not trace these runs.
+
+### Clients that take turns
+
+[A patch](../experiments/rate/turns.patch) hands a batch to the publisher whenever the last one had several writes, and begins the next during its sync. We hoped for a third more with 16 clients. It lost, probably since the smaller batches each pay for a commit.
+
+| One-row writes against PostgreSQL's, for 1 s | 1 client | 16 | 128 |
+|---|---|---|---|
+| 0.5.0 | 0.51, 0.65, 0.61 | 0.68, 0.74, 0.79 | 0.75, 0.69, 0.74 |
+| Now | 0.61, 0.59, 0.53 | 0.74, 0.71, 0.66 | 0.73, 0.66, 0.67 |
+| With the patch, `R_TOGGLE=3` | 0.66, 0.60, 0.64 | 0.61, 0.61, 0.56 | 0.63, 0.65, 0.65 |
+| Target | 1 | 2 | 2 |
 
 ## What failed
 
@@ -89,11 +127,16 @@ Longer lots first took in a transaction of 20,000 short rows, which must be prep
 
 ## Tests
 
-`second_runs_see_the_rows_that_wait_and_leave_the_versions_that_sql_does` runs long batches on nine keys with 0, 1 and 7 lanes. It compares results, effects, old values, rows and versions with a twin that uses only SQL, and results and rows with plain SQLite. `evaluations_find_their_rows_while_inner_pages_split_and_join` is for the signposts. Five new planted bugs name them.
+`second_runs_see_the_rows_that_wait_and_leave_the_versions_that_sql_does` runs long batches on nine keys with 0, 1 and 7 lanes. It compares results, effects, old values, rows and versions with a twin that uses only SQL, and results and rows with plain SQLite. `evaluations_find_their_rows_while_inner_pages_split_and_join` is for the signposts. Five new planted bugs name them. The first has passed 300 new seeds.
+
+The older test of evaluations fails on about one new seed in sixty, such as 104. A row there breaks both `NOT NULL` and a `STRICT` type, and both nodes refuse it. SQLite names the type only once the table has a `BEFORE` trigger, which a node adds when it first needs it.
 
 ## Next
 
-1. HTTP and JSON take 36 µs for a transaction, and allocate for each statement and value. Parse into one arena.
-2. The writer reads each row's versions for the log, and the lanes read them again: about a tenth of the writer.
-3. A third of the writer's time for a peer's row is serial: the queue of versions 10%, checkpoints' ends 7, frames' headers 5 and the log 5. The queue's index could be a task of the lanes.
-4. A bulk edit of 5,000 rows holds the origin's writer for 50 to 100 ms, and the peer's after it. That alone makes the p99 of these runs about 170 ms.
+1. Trace the remaining stalls of 2 s, and the fall of five nodes at 240,000 rows a second. They decide the targets before CPU does. `experiments/rate/run … small peer` shows both.
+2. Run `meshrow bench targets --only rate` at full size, for 30 s and on a disk. Only its short form has run.
+3. HTTP and JSON take 36 µs for a transaction, and allocate for each statement and value. Parse into one arena.
+4. The writer reads each row's versions for the log, and the lanes read them again: about a tenth of the writer.
+5. A third of the writer's time for a peer's row is serial: the queue of versions 10%, checkpoints' ends 7, frames' headers 5 and the log 5. The queue's index could be a task of the lanes.
+6. Check small writes' acknowledgements beside a mass delete of wide rows, now that lots are longer.
+7. A bulk edit of 5,000 rows holds the origin's writer for 50 to 100 ms, and the peer's after it. That alone makes the p99 of calm runs about 170 ms.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use meshrow_client::{Client, Code, Error, Statement, Value, WriteReply, new_key};
+use meshrow_schema::lexer::{Token, tokenize};
 use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -94,17 +95,39 @@ impl Lock<'_> {
         Duration::from_secs(self.args.ttl.into())
     }
 
+    /// Whether somebody has made the table by hand, and left out its option.
+    async fn has_plain_table(&self) -> Result<bool, Error> {
+        let is_plain = |sql: &String| {
+            let tokens = tokenize(sql);
+            let is_named = |it: &Token, name| it.unquoted().eq_ignore_ascii_case(name);
+            tokens.get(2).is_some_and(|it| is_named(it, "meshrow_locks"))
+                && !tokens.iter().any(|it| is_named(it, "meshrow_linearizable"))
+        };
+        Ok(self.client.schema().await?.statements.iter().any(is_plain))
+    }
+
     /// Gives the fence, and when the request that got it was sent. It gives up only on a holder that has shown itself
     /// alive, or else a lock whose holder had vanished would stay taken for all who do not wait.
     async fn take(&self) -> Result<Option<(i64, Instant)>> {
         let (began, wait) = (Instant::now(), self.args.wait.unwrap_or_default());
         // The count of renewals, and when it will have stood for a whole TTL.
         let (mut watched, mut answered, mut has_created) = (None::<(i64, Instant)>, began, false);
+        let mut is_checked = false;
         loop {
+            let checked = if is_checked { Ok(false) } else { self.has_plain_table().await };
+            if matches!(checked, Ok(true)) {
+                bail!("the table meshrow_locks is not linearizable, and would lock nobody out");
+            }
+            is_checked = checked.is_ok();
             let sent = Instant::now();
             let expired = watched.filter(|it| it.1 <= sent).map_or(Value::Null, |it| it.0.into());
             let take = self.statement(TAKE, &[i64::from(self.args.ttl).into(), expired]);
-            match self.client.execute(&[take, self.statement(LOOK, &[])]).await {
+            let statements = [take, self.statement(LOOK, &[])];
+            let outcome = match checked {
+                Ok(_) => self.client.execute(&statements).await,
+                Err(error) => Err(error),
+            };
+            match outcome {
                 Ok(reply) => {
                     answered = Instant::now();
                     let row = reply.results[1].rows.iter().flatten().next().map(Vec::as_slice);

@@ -287,6 +287,15 @@ fn ctrl_z_does_not_take_a_lock_from_its_running_command() {
 }
 
 #[test]
+fn no_lock_is_taken_in_a_plain_table() {
+    let fleet = TestFleet::up(1, 1);
+    let columns = "name TEXT PRIMARY KEY, holder TEXT, fence INT, ttl INT, renewals INT";
+    fleet.n(0).migrate(&format!("CREATE TABLE meshrow_locks ({columns})")).ok();
+    let output = lock(&fleet.n(0), "", "echo ran").wait_with_output().unwrap();
+    assert_eq!((output.status.code(), &*output.stdout), (Some(1), &b""[..]));
+}
+
+#[test]
 fn an_import_replaces_no_row_that_only_shares_a_unique_value() {
     let (fleet, dir) = (fleet(1), tempfile::tempdir().unwrap());
     let (node, file) = (fleet.n(0), dir.path().join("hosts.csv"));

@@ -13,6 +13,6 @@ A cut-off node whose clock had just leapt by an hour did the same 27 times, in `
 **What remains.**
 
 - A node that restarts after a leap, and is cut off, has no confirmed time. It cannot tell the leap from a longer stop, so it refuses.
-- The first case is not fixed, and has no test. By reading: a leap discards all readings of peers' clocks, and any two new ones can then overrule the node's own. If those two are slow, it goes by them until it hears the others. That takes three wrong clocks at once.
+- The first case is not fixed. A leap discards all readings of peers' clocks, and any two new ones can then overrule the node's own. If those two are slow, it goes by them until it hears the others. That takes three wrong clocks at once. `known_issue_that_after_a_leap_the_first_two_peers_decide_the_time` shows it.
 
 **Tests.** `a_cut_off_node_stays_sure_of_the_time_whichever_way_its_clock_leaps_and_after_a_sleep`, and `retries::a_cut_off_node_whose_clock_leaps_back_runs_fresh_keys`.

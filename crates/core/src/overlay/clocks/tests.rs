@@ -113,6 +113,20 @@ fn a_cut_off_node_stays_sure_of_the_time_whichever_way_its_clock_leaps_and_after
     }
 }
 
+/// See `journal/bugs/slow_clock_refuses_fresh_keys.md`.
+#[test]
+#[should_panic(expected = "it goes by the two slow clocks")]
+fn known_issue_that_after_a_leap_the_first_two_peers_decide_the_time() {
+    let mut fleet = Fleet::new(7);
+    fleet.nodes[1..3].iter_mut().for_each(|node| node.skew = -HOUR);
+    fleet.run(5);
+    fleet.nodes[3..].iter_mut().for_each(|node| node.is_cut_off = true);
+    fleet.nodes[0].skew = -YEAR;
+    fleet.run(1);
+    let sure = fleet.nodes[0].clocks.timeline().sure_time(fleet.now);
+    assert_eq!(sure, Some(EPOCH + fleet.now), "it goes by the two slow clocks");
+}
+
 #[test]
 fn a_cut_off_node_goes_with_a_step_of_all_clocks() {
     let mut fleet = Fleet::new(4);

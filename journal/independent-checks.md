@@ -43,12 +43,13 @@ The checker itself had two faults. It did not record its own changes to the clai
 
 **No record checked these.**
 
-- The times of leases and expiry: hidden within 10 s, deleted within 1 or 2 s. The machine's load was 100 to 290, on 32 cores.
+- The times of leases and expiry: hidden within 10 s, deleted within 1 or 2 s. The machine's load was 50 to 290, on 32 cores.
 - That no lease is refused before its TTL. The check exists, and it is only made when a renewal gets 410.
+- Refusals. The recorder counts them, and does not judge them. A few reads of `data.db` by `sqlite3` failed, and their errors were not looked into.
 - Locks under faults, followers with a delay, and a follower that goes back.
 - Claims after force, or with half of the voters retired.
 - A disk that loses its own cache. These power cuts drop only what the file system had not written.
-- Files larger than memory, or of over some tens of megabytes. Fleets of over nine nodes.
+- Files larger than memory, or of over some tens of megabytes. Fleets of over ten nodes.
 - What the transport does on a full link. The records had only cuts, loss and jitter.
 
 ## Every run
@@ -74,14 +75,15 @@ The recorder's runs took 30 to 100 s of faults each, on three to six shared core
 | 9f590c88 | 15 | Power cuts and full disks | 13,324; 1,098 | 1,287; 528 | Held |
 | 9f590c88 | 16 | Back and forth with 0.5.0 | 23,717 | 1,054; 433 | Held |
 | 9f590c88 | 17 | Every write made slow and large | 1,534; 633 | | Held |
-RECORDER
+| 7afaa427 | 18 | Five nodes, every kind of fault | 20,986; 2,291 | 76; 29 | Held |
+| 7afaa427 | 19 | Three nodes, 48 writers | 11,741; 1,539 | 4,842; 2,727 | Held |
 
 | Commit | The checker's flags | Result |
 |---|---|---|
 | a3abdb46 | `--seed 1 --claim-rate 100` | **`local` failed 67 times,** after a clock leapt back |
 | a3abdb46 | `--seed 2 --claim-rate 100 --followers 4 --gap 40 --duration 90` | **`local` failed 51 times: C** |
 | Before 777194ee | `--seed 1 --claim-rate 100` | Passed. New kinds of fault had changed what the seed does. A clock still leapt back |
-CHECKER
+| 7afaa427 | `--seed 3 --claim-rate 100 --followers 3 --duration 90` | Passed |
 
 - **A, the recorder.** After a boot, a node refuses an old key until a wiped member is retired, as the manual says. The recorder now retires it.
 - **B, the recorder.** It took a node's correct warning that its disk was rolled back for damage.

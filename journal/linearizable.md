@@ -12,21 +12,21 @@ The aim is `CREATE TABLE … WITH (consistency = 'linearizable')`, with real `UN
 
 A decree names a leader, which runs the SQL on a private copy. Once most voters have saved its effects, they spread as ordinary transactions. [`core/src/term`](../crates/core/src/term/mod.rs) describes terms, bundles and slots. The decree names *runs*, so a restarted voter has no votes to recover, and a rolled-back disk is only a crash.
 
-These lost on paper. None was built.
+These lost on paper.
 
 | Option | Why not |
 |---|---|
 | Run the SQL on the client's node, and certify what it read | A hot row gets one winner each round trip. Ranges and `UNIQUE` need predicate tracking |
 | Batch claims in decrees | Only one is open at a time, and claims would flood the digests |
 | A Raft library | It trusts disks. We would add rules for rollbacks, beside a second membership, snapshot and force |
-| Acceptors answer the client's node directly | It saves about 45 ms, by calculation, but is a second way to commit |
+| Acceptors answer the client's node directly | It saves about 45 ms, by calculation, but is a second way to commit. [It was built later](#what-made-claims-quicker), for clients of voters |
 
 These were decided while building it:
 
 - **A term is named by its origin alone.** Force can reuse a decree's number, and nothing needs terms in order.
 - **An answer to `Stop` needs no nonce.** A named run that has stopped stays stopped. Answers expire after 2 s all the same, since their node may have lost the bundles that they promise.
 - **Syncs and SQL take time.** The acceptor answers only after its host has synced. The host may run only the first requests of a batch, which is how it will keep the limits on time and size.
-- **A bundle is offered once, and again after 200 ms.** An acceptor keeps offers that come early.
+- **A bundle is offered once, and again to an acceptor that is stuck for 200 ms.** An acceptor keeps offers that come early.
 - **A stopped acceptor declines,** and the leader then closes its own term. Otherwise a close that was given up would leave the term short of acceptors for good.
 - **A closer stops itself last,** so one voter that is cut off does not end a sound term. Two that lag together still can.
 - **A run's first plain write follows the last bundle on its disk.** So nothing need record which claims an earlier run acknowledged.
@@ -67,19 +67,25 @@ So one thread has room for both aims, even with keys. But 10,000 keyed claims a 
 
 ## Beside etcd
 
-[`benches/claims`](../crates/meshrow/benches/claims/main.rs) gives three nodes of each the same clients, over HTTP/2 and gRPC, without idempotency keys. **These figures are rough.** They are one run of 3 s each, with all nodes and clients on four cores of a machine with a load of about 90. Meshrow had the dev profile, and etcd was 3.4.16. Both synced to ext4.
+[`benches/claims`](../crates/meshrow/benches/claims/main.rs) gives both the same clients, over HTTP/2 and gRPC, without idempotency keys. [The manual](../docs/performance.md#linearizable-tables) has the latest figures.
 
-| | Meshrow | etcd | Aim |
-|---|---|---|---|
-| Median claim, 1 client | 3.5 ms | 1.8 ms | No worse. **Missed** |
-| Median claim, 48 clients | 11.6 ms | 12.1 ms | |
-| Claims a second, 600 clients | 14,800 | 4,500 | 10,000 |
-| Compare-and-sets a second, 600 clients | 15,100 | 3,800 | Twice etcd's |
-| Increments of one row a second, 48 clients | 4,000 | 87 | 1,000 |
-| Pause after a leader's crash | 2.05 to 2.13 s | | Under 3 s |
-| Plain lag at p99, alone and beside 1,000 claims a second | 12.3 and 15.6 ms | | Under 10% more. **Missed** |
+### What made claims quicker
 
-A lone claim waits for two syncs in turn: the acceptors' and then its own node's log. That is the likely cause of the first miss, but no profile has been taken.
+Each figure is from one run of a release build without LTO, on eight cores of a machine with a load of 100 to 190. The files were in memory, since others' syncs swamped the disk.
+
+| Change | Three nodes, with no delay | Seven regions |
+|---|---|---|
+| With the leader [placed](#where-the-leader-is) | A lone claim took 2.0 ms, and etcd's 0.85 | 198 ms |
+| An acceptor counts the answers for its own clients | 1.5 ms, and etcd's 0.8 | 151 ms |
+| Repeats go only to a peer that is stuck | | 4,000 clients got 10,000 claims and 21,000 compare-and-sets a second. Before, a seventh to a quarter of them timed out |
+
+**Counting the answers.** A committed bundle came back by the broadcast, whose entry gathers for at least 2 ms. The leader now names the acceptors whose clients wait, and the others answer those too. Doing so for other members would need the leader to send them every earlier bundle as well, which 900 senders would make too dear.
+
+**Repeats.** TCP starts a long link at 14 KB in a round trip. A burst of requests queued there for over 600 ms, so all were sent again, and every pending bundle was offered again each 200 ms. The repeats seem to have kept the queue from draining: the nodes' threads were idle, and committed bundles still spread in 0.1 s. Now nothing is repeated while replies keep coming in order. Offers and requests changed together, so we do not know what each gained.
+
+**The floor on one machine is two syncs, and etcd's is one.** A node syncs the bundle as an acceptor, and then its log before it shows the rows. etcd does not sync that an entry is committed. We could skip that too, but then a node could forget after a power cut a claim that it had shown, until some term ends. That breaks the promise that reads never go backwards, so the second sync stays.
+
+**A leader's crash** among seven regions took 4.3 to 4.5 s in three of six real runs. We blamed two closers that outbid each other, since a close takes four round trips and voters are only 0.3 s apart. So a voter that has obeyed a closer now gives way to it, which was in the last three of those runs. But the simulator then showed another cause, which is fixed: a run's first claim waited for the dead leader to confirm its start, and then as long again. A third was a distant closer that led for a moment, and then handed over. That [remains](#what-remains).
 
 ## The simulation
 
@@ -104,9 +110,18 @@ What went wrong:
 
 [The fault simulator](../testing/sim/src/world/claims.rs) runs claims on real engines, beside all its other faults and checks. Each claim takes a number from one counter, and changes a plain row. Its first run failed 96 of 100 seeds on pruning. The model host looked for tombstones only after decrees and reports, and a bundle can now free them too. The real writer looks after every batch.
 
-Since then 1,400 seeds from five of its ranges have kept claims linearizable. Two of them failed `NoStaleAnswers` on plain writes inside the fault model, and are [listed](bugs/suspected.md). The ranges of guarantors, moves and evictions have not been swept with claims.
+The first 1,400 seeds, from five of its ranges, kept claims linearizable. Two failed `NoStaleAnswers` on plain writes. One was [a real bug](bugs/image_overlooks_a_voter_that_has_just_started.md), and the other is [listed](bugs/suspected.md).
 
-`meshrow-check run --claim-rate 100` records claims, counters, transfers and locks on real processes, over HTTP and PostgreSQL. The checker is `todc-utils`, which is small, has no dependencies, and has not had a release lately. `porcupine-rs` brings `criterion` and `paste` into every build, and Porcupine itself needs Go. The default storm leaves no majority for most of its length, so add `--faults 2` to see more changes of leader. Three runs of 100 to 160 s kept the promise, with 2,300 writes and 147 in doubt. With its reads made local, the checker failed a run of 69 writes.
+A further 2,600 seeds, over four commits and the first six ranges, broke no promise inside the fault model. Two failed beyond it, both at the commit that let acceptors count the answers:
+
+| Seed | What happened |
+|---|---|
+| 2700300064 | In a fleet of two, an old clone took the place of a leader that was cut off. The term was broken and ended at slot 34, so the original, which had slot 35, was expelled. That is the design |
+| 4700300000 | Two of three voters booted from images that lacked a seal. That is a [known limit](../docs/known-issues.md#data-can-be-old-or-lost), and claims play no part |
+
+`meshrow-check run --claim-rate 100` records claims, counters, transfers and locks on real processes, over HTTP and PostgreSQL. The checker is `todc-utils`, which is small and has no dependencies, but was last released in 2023. `porcupine-rs` had three releases in the spring of 2026, but brings `criterion` and `paste` into every build. Porcupine itself needs Go. The default storm leaves no majority for most of its length, so add `--faults 2` to see more changes of leader. Three runs of 100 to 160 s kept the promise, with 2,300 writes and 147 in doubt. With its reads made local, the checker failed a run of 69 writes.
+
+With `--volumes` it cuts the power too. A run of 159 s on up to nine nodes had 12 power cuts, three of them of the whole fleet, with wipes, copies, a rollback, retirements, joins and schema changes. It kept every promise, with 1,216 linearizable writes and 55 in doubt. The first such run failed the check of keys, which did not know that a node may refuse an older key after a boot.
 
 ## `expect_rows`
 
@@ -152,3 +167,8 @@ A new term's first offer often overtook its decree, and was dropped until the re
 
 - **A mixed transaction that updates a row of a large insert** still makes its bundle depend on that insert. The leader learns so only after running it, and would have to run the bundle again without it.
 - **A node that lacks a large write** cannot apply the claim that follows it, nor any later one. Its own claims fail meanwhile.
+- **Only clients of voters** are spared the way back through the broadcast.
+- **A crash can pause a far client for over 3 s,** mostly when the lead then moves a second time. In the simulator with seven regions, one of three seeds took 3.3 s. [A patch](../experiments/claims/central-at-once.patch) cures that one, but 4 of 40 then still took 3.0 to 3.8 s. It came too late for the full tests.
+- **Measure on a quiet machine,** three times, with keys, and with etcd's rates among regions.
+- **Sweep the remaining seeds** of 20,000 with claims. That takes about nine hours of one core.
+- **Check a record with Porcupine** as well, since `todc-utils` is not maintained.

@@ -94,6 +94,7 @@ fn claims_stay_linearizable_through_a_round_of_faults() {
 }
 
 #[test]
+#[ignore = "needs root, to mount a disk"]
 fn claims_and_writes_outlive_power_cuts() {
     let dir = TempDir::new().unwrap();
     let _volumes = nemesis::volumes(dir.path(), 4).unwrap();

@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::grants::{As, node_with_tokens};
-use crate::harness::{BINARY, Http, Reply, TestFleet, eventually, numbers};
+use crate::harness::{BINARY, Http, ITEMS, Reply, TestFleet, eventually, numbers};
 
 const HOSTS: &str = "CREATE TABLE hosts (name TEXT PRIMARY KEY, app TEXT NOT NULL, ip TEXT UNIQUE, \
                      n INTEGER NOT NULL DEFAULT 0) WITH (consistency = 'linearizable')";
@@ -135,6 +135,27 @@ fn a_token_covers_the_plain_rows_that_its_transaction_read_on_the_leader() {
         let shown = other.rows_after(&reply.token(), "SELECT count(*) FROM items");
         assert!(shown[0][0].as_u64().unwrap() >= returned(&reply), "{shown} after {reply:?}");
     }
+}
+
+#[test]
+fn a_schema_file_a_live_query_and_the_feed_work_on_such_a_table() {
+    let fleet = fleet(3);
+    let (node, file) = (fleet.n(1), format!("{ITEMS}; {}", HOSTS.replace("0)", "0, note)")));
+    crate::schema_files::apply(&node, &file).unwrap();
+    let cursor = crate::history::cursor_of(&node);
+    let (_, mut events) =
+        crate::live::open(&node, "/v1/subscriptions", Some("SELECT name, note FROM hosts"));
+    events.find(|it| it.get("eoq").is_some()).unwrap();
+    decided(&node, "1", "INSERT INTO hosts (name, app, ip, note) VALUES ('a', '', 'x', 1)").ok();
+    decided(&fleet.n(2), "2", "INSERT INTO hosts (name, app, ip) VALUES ('b', '', 'x')").refused(
+        409,
+        "constraint",
+        "hosts.ip",
+    );
+    assert_eq!(events.next().unwrap()["change"][2], json!(["a", 1]));
+    let mut lines = crate::history::feed_lines(&node, &format!("from={cursor}"));
+    let row = lines.find(|it| it["row"]["table"] == "hosts").unwrap();
+    assert_eq!(row["row"]["key"], json!({"name": "a"}));
 }
 
 #[test]

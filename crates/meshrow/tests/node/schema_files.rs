@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use crate::harness::{BINARY, Http, ITEMS, TestFleet};
 
 /// Gives what it printed, as an error if it failed.
-fn apply(node: &Http, file: &str) -> Result<String, String> {
+pub fn apply(node: &Http, file: &str) -> Result<String, String> {
     let mut command = Command::new(BINARY);
     command.args(["schema", "apply", "-", "--url", &node.url]).stdin(Stdio::piped());
     let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();

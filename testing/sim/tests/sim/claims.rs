@@ -6,7 +6,7 @@ use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Pad, Upsert};
 use meshrow_sim::world::{Mode, Settings, World};
 
-use crate::stage::{Outcome, play};
+use crate::stage::{Outcome, Stage, play};
 
 /// How long a claim takes, if it is decided.
 fn time_claim(world: &mut World, host: Host) -> Outcome<Option<Micros>> {
@@ -57,6 +57,23 @@ fn a_claim_behind_a_large_write_is_refused_in_time_on_a_node_that_is_cut_off() {
         assert_eq!(world.answer_to(ticket), Some(&Answer::NoMajority));
         world.network.heal_all();
         Ok(())
+    });
+}
+
+/// It asks the acceptors about its node's start, and gives a silent one as long as the others took.
+#[test]
+fn a_runs_first_claim_does_not_wait_twice_for_a_dead_leader() {
+    play(3, |world| {
+        time_claim(world, 0)?;
+        world.run(SECOND)?;
+        let term = |world: &World| world.disk(1).fleet_state.term().unwrap().id;
+        let old = term(world);
+        world.kill(0);
+        let ticket = world.claim(1, true).unwrap();
+        world.just_until(|it| term(it) != old)?;
+        world.run(500 * MILLI)?;
+        assert!(matches!(world.answer_to(ticket), Some(Answer::Decided(_))));
+        world.start(0)
     });
 }
 

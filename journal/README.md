@@ -59,7 +59,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | TCP, QUIC or UDP? | [Transport](transport.md), [Datagrams](datagrams.md), [Narrow paths](narrow-paths.md), [Lossy or full](lossy-or-full.md) |
 | How does a node catch up? | [Catch-up](catch-up.md), [Jams](jams.md), [Slow replay](slow-replay.md) |
 | How does much data cross regions? | [Parallel transfer](parallel-transfer.md), [Swarm](swarm.md) |
-| How do the sides of a partition merge? | [Merging](merging.md), [Backlog](backlog.md), [Reunions](reunions.md), [Merging in step](merging-in-step.md), [Calm reunions](calm-reunions.md), [Timelines](catch-up-timelines.md) |
+| How do the sides of a partition merge? | [Merging](merging.md), [Backlog](backlog.md), [Reunions](reunions.md), [Merging in step](merging-in-step.md), [Calm reunions](calm-reunions.md), [Timelines](catch-up-timelines.md), [What keeps it slow](queue-and-merge.md) |
 | What does a token prove? | [Acknowledgements](acknowledgements.md), [Positions](positions.md) |
 
 ### Members

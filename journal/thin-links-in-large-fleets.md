@@ -14,7 +14,7 @@ In a fleet of 60 regions the link carries 3.9 Mbit/s, and one copy of the writes
 |---|---|---|---|
 | Hedges | 5.5 Mbit/s in, as the link narrows | Every sender's answer is overdue at once, so each sends its last 0.4 s again through a helper. The transport then repeats those too | A helper sends them as spare copies until its own way has proved clear. A region whose own link is thin hedges nothing |
 | Spare copies | Up to 1 Mbit/s, for seconds | The transport drops them at a queue, and with them the asks that would have shown that queue. The silence then passed for an outage | Asks never take the spare lane |
-| Voters' positions | A voter sends 0.5 Mbit/s at 300 nodes, and 1.2 at 900 | Each region asks every voter each second. Once a region is 2.5 s stale, each of its nodes does | A voter on a thin link is asked only if no majority does without it. A thin region asks as one node |
+| Voters' positions | A voter sends 0.5 Mbit/s at 300 nodes, and 1.2 at 900 | Each region asks every voter each second. Once a region is 2.5 s stale, each of its nodes does | A voter on a thin link is asked only if no majority does without it. A thin region asks as one node. Both apply from 100 origins up |
 | Summaries | 0.2 Mbit/s each way at 300 nodes | Every other region's fetcher asked the thin one, and half of each node's neighbours are abroad | They share one node's rate |
 | Pings and relayed probes | Up to 6 Mbit/s at 900 nodes | One lost run of pings starts a rumour, and every node checks it each 0.4 s | A peer behind a full link is left to its own region for 10 s |
 | Writes sent to a second entry | 3.4 Mbit/s at 900 nodes | Lost answers made the first entry seem dead | It is not doubted while its link is known to overflow. That is known too late at 900 nodes |
@@ -60,7 +60,7 @@ The simulator had broken a connection at every cut, however short. A cut of unde
 
 ## What is left
 
-- **900 nodes.** As the link narrows, nearly every answer out of the region is lost, so all senders turn to a second entry and send their last batches again, by TCP. That is about 2 s of the whole link, and its spare room needs far longer.
+- **900 nodes.** As the link narrows, nearly every answer out of the region is lost, so all senders turn to a second entry and send their last batches again, by TCP. That is about 2 s of the whole link, and its spare room needs far longer. [A patch](../experiments/broadcast/said-full.patch) excuses a region that has called its own way full, and holds back pulls. It took the p99 from 3.2 s to 2.3, and lag was falling as the run ended. But that word is mostly lost with the answers. Try not resending to a second entry until it has answered.
 - **A real death behind a thin link** still has every node probe it. Liveness would have to be judged once for each region.
 - **3,000 nodes have not been run.** There a position would have about 10 kB, and a thin region's few questions alone would take a sixth of its link.
 - **The first second or two after a sudden narrowing** is 0.3 to 0.7 s late. A sender needs a round trip to notice, and over half of what it sends meanwhile is lost. Only more spare room would shorten that: compressing batches on a thin link is the next thing to try.

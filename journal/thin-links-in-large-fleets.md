@@ -14,7 +14,7 @@ In a fleet of 60 regions the link carries 3.9 Mbit/s, and one copy of the writes
 |---|---|---|---|
 | Hedges | 5.5 Mbit/s in, as the link narrows | Every sender's answer is overdue at once, so each sends its last 0.4 s again through a helper. The transport then repeats those too | A helper sends them as spare copies until its own way has proved clear. A region whose own link is thin hedges nothing |
 | Spare copies | Up to 1 Mbit/s, for seconds | The transport drops them at a queue, and with them the asks that would have shown that queue. The silence then passed for an outage | Asks never take the spare lane |
-| Voters' positions | A voter sends 0.5 Mbit/s at 300 nodes, and 1.2 at 900 | Each region asks every voter each second. Once a region is 2.5 s stale, each of its nodes does | A voter on a thin link is asked only if no majority does without it. A thin region asks as one node. Both apply from 100 origins up |
+| Voters' positions | A voter sends 0.5 Mbit/s at 300 nodes, and 1.2 at 900 | Each region asks every voter each second. Once a region is 2.5 s stale, each of its nodes does | A voter on a thin link is asked only if no majority does without it. A thin region asks as one node |
 | Summaries | 0.2 Mbit/s each way at 300 nodes | Every other region's fetcher asked the thin one, and half of each node's neighbours are abroad | They share one node's rate |
 | Pings and relayed probes | Up to 6 Mbit/s at 900 nodes | One lost run of pings starts a rumour, and every node checks it each 0.4 s | A peer behind a full link is left to its own region for 10 s |
 | Writes sent to a second entry | 3.4 Mbit/s at 900 nodes | Lost answers made the first entry seem dead | It is not doubted while its link is known to overflow. That is known too late at 900 nodes |
@@ -38,7 +38,7 @@ A region learns that the thin link is its own when a third of the others call it
 
 At 900 nodes, the p99 from 5 or 6 s after the narrowing went only from 4.2 s to 3.2.
 
-**On real processes** the transport had a fault that its model lacks. In two runs of five, repeats kept the link dropping over a quarter for a second. A sender then cut its rate below its own writes, and the region was 3 to 5 s behind, against 0.5 to 0.7 s in the other three. Repeats alone can explain a loss of up to half, so the first cut now waits twice as long unless more is lost.
+**On real processes** the transport had a fault that its model lacks. In two runs of five, repeats kept the link dropping over a quarter for a second. A sender then cut its rate below its own writes, and the region was 3 to 5 s behind, against 0.5 to 0.7 s in the other three. Repeats alone can explain a loss of up to half, so the first cut now waits twice as long unless more is lost. Three runs since were at most 0.7, 0.8 and 2.0 s late, and under 130 ms from the fourth second on. With the narrowing in a span of 10 s, their p99 was 439, 547 and 1,192 ms, so **the target is missed where the link narrows suddenly.** The machine was busy in all of these.
 
 ## A link that flaps twice a second
 
@@ -62,6 +62,10 @@ The simulator had broken a connection at every cut, however short. A cut of unde
 
 - **900 nodes.** As the link narrows, nearly every answer out of the region is lost, so all senders turn to a second entry and send their last batches again, by TCP. That is about 2 s of the whole link, and its spare room needs far longer. [A patch](../experiments/broadcast/said-full.patch) excuses a region that has called its own way full, and holds back pulls. It took the p99 from 3.2 s to 2.3, and lag was falling as the run ended. But that word is mostly lost with the answers. Try not resending to a second entry until it has answered.
 - **A real death behind a thin link** still has every node probe it. Liveness would have to be judged once for each region.
+- **Beside another node's load of 10 MB,** other origins' p99 on real processes was 179 and 225 ms before this work, and 191 and 249 after it. But in one run after it, on starved cores, some were 35 s late. That is untraced, and may be new.
+- **Status does not always name a link that is far too thin.** [A test](../experiments/broadcast/long-positions.patch) offers a link of 0.2 Mbit/s up to five times that. In three runs of ten, side by side on a busy machine, the warning did not come within 30 s. Perhaps too few answers cross for the exit to lower its limit, or the starved test wrote too little.
+- **A small fleet gains nothing by asking for fewer positions,** and a node there that is behind may overstate its staleness by some seconds. The same patch confines that to fleets of 100 origins. The simulator has not run on it.
+- **Good links have not been timed** against 0.5.0 since these changes.
 - **3,000 nodes have not been run.** There a position would have about 10 kB, and a thin region's few questions alone would take a sixth of its link.
-- **The first second or two after a sudden narrowing** is 0.3 to 0.7 s late. A sender needs a round trip to notice, and over half of what it sends meanwhile is lost. Only more spare room would shorten that: compressing batches on a thin link is the next thing to try.
+- **The first second or two after a sudden narrowing** is mostly 0.3 to 0.8 s late. A sender needs a round trip to notice, and over half of what it sends meanwhile is lost. Only more spare room would shorten that: compressing batches on a thin link is the next thing to try.
 - A better design for all of these may be to serve a thin region from one neighbour's entry, which has every write in one batch already. The link would then have one sender and few headers.

@@ -53,7 +53,14 @@ I had expected the rows and the index to matter most. **Three quarters were the 
 | And the bell, two lanes, marks in a hash table, and lighter connections | 379; 344; 505 | 20 | 0.85 | 220 | 25 |
 | The same again | 313; 367; 421 | 10 | 0.81 | 229 | 19 |
 
-The remedies within a row were not timed apart.
+The remedies within a row were not timed apart. One more pair ran later, with 9,700 subscriptions and far less else on the machine.
+
+| | An edit has reached all, ms | Calm p99, ms | Cores | MB | All have begun, s |
+|---|---|---|---|---|---|
+| a3abdb46 | 5,638; 4,548; 3,486 | 1,524 | 1.54 | 616 | 63 |
+| 02f52cc3 | 133; 129; 126 | 5 | 0.98 | 237 | 15 |
+
+So the target was met in that run, and missed in the busy ones. These times count from the edit's acknowledgement. No run had an idle machine, or reads beside the subscriptions.
 
 ## What is left
 

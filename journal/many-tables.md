@@ -1,6 +1,6 @@
 # Thousands of tables
 
-**In short.** Beside 1,900 tables, a small transaction could take seconds. Writes now cost about what they do beside ten. A schema change still costs time in the size of the schema, since every connection must parse all of it again.
+**In short.** Beside 1,900 tables, a small transaction could take seconds. A small write now costs up to 1.35 times what it does beside ten, and a slow one 80 ms more. A schema change still costs time in the size of the schema, since every connection must parse all of it again.
 
 ## The problem
 
@@ -63,6 +63,16 @@ Those runs came before the listing was shared, and before learning ahead. **They
 | And one listing, and learning ahead | 2, 18, 47 |
 
 Its verdict passed all three, because it judges only the rate over 20 s.
+
+Three more runs of the benchmark had all the remedies, at 02f52cc3.
+
+| | 10 tables | 1,980 tables |
+|---|---|---|
+| CPU for a transaction of 8 rows by key, µs | 477 to 490 | 581 to 642 |
+| For one row through SQLite, µs | 339 to 394 | 360 to 369 |
+| The update that scans, ms | 115 to 124 | **193 to 205** |
+| A block's p99 beside schema changes, ms | 19 to 21 | **247 to 307** |
+| A `CREATE TABLE`, ms | 8 to 12 | **439 to 523** |
 
 ## What is left
 

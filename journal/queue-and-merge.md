@@ -21,7 +21,7 @@ A pass over the queue now confirms it once, at its end. The donor sends while it
 
 The three steps that did not change show that the machine's speed was about the same. At full size the fork's gain stays as it is, since the queue is no longer.
 
-On real two-core nodes the donor took 11.9 and 12.0 s before, and 8.1 after. **The whole showed no gain:** 14.1, 14.7, 15.4 and 18.7 s before, and 16.5 in the one run after, which had the highest load. Its longest write took 1.4 s, against 0.1 to 0.4.
+On real two-core nodes, in one pair of runs on cores set apart, halves matched in 14.7 s before and 9.3 with this and the threads below. The donor took 12.0 and 5.5 s. The longest write rose from 75 to 151 ms, and memory from 199 to 210 MB. Earlier, unpaired runs took 14.1, 15.4 and 18.7 s before. **One with only this change took 16.5,** at the highest load, and its longest write 1.4 s.
 
 ## More threads
 

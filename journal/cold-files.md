@@ -32,6 +32,8 @@ One node of three had a memory cgroup of 512 MB and a file of 3.6 GB. The others
 
 In the last run the writer no longer waited for the kernel to free memory, as it had for 4% of the time. Its tail came while the shared disk was slow to flush.
 
+One more run of that design had eight cores to itself, and a less busy disk. Lag was 8 ms at p50, **311 at p99** and 504 at most, and its own writes took 135 at p99. So the node keeps up, and the target of 250 ms is still missed. No run was on a quiet disk, or beside 0.5.0.
+
 ## What remains
 
 - **A node's own statements still wait for each page.** They are small beside peers' lots, but a cold node could take only a few thousand own rows a second.

@@ -29,31 +29,50 @@ These counts are computed for 900 nodes and a scrape every 30 s. None was measur
 |---|---|---|
 | Put it in reports | None more | They pass through the writer, which may be what hangs, and come every 45 s |
 | Status asks every node | 54,000 | Every node connects to every other |
-| **A node in trouble tells the voters, and status asks them** | 420, and none if unwatched | Status on a node that is no voter can wait for a round trip, up to 500 ms |
+| **A node in trouble tells the voters, and status asks two of them** | 120, and none if unwatched | Status on a node that is no voter can wait for a round trip, up to 500 ms |
 
 While all 900 are in trouble, each voter gets 900 messages a second. The messages need format 6. Before that, or if no voter answers, status says that it cannot tell.
+
+These messages leave even a node that has no engine, so that one with a failed disk can say so. The first version let them count as a sign of life, which would have kept such a node's relay duty and leases. Review found that before it ran.
+
+## Why a writer is slow
+
+| Option | Fault |
+|---|---|
+| Time each phase in the writer | It costs every batch, must follow every change to the writer, and a phase that hangs is never counted |
+| The kernel's pressure files | They cover the machine or the control group, and not the writer |
+| **Look at the writer's threads in `/proc`** | Chosen. It needs Linux, and knows the threads by their names |
+
+A node looks only once it has waited a second for its writer, and then 20 times a second. `syscall` tells running from a sync and from a read or a page fault. `schedstat` tells work from a wait for a core. A node that keeps up pays for one look at its peers' summaries twice a second, which was not measured.
 
 ## Force
 
 Status gives the command only if the missing voters are no majority. Otherwise they may be deciding without this node, so it points to the network and to the manual. A backup from a cut-off node still succeeds, since it may hold the only copy of some writes, but it warns.
 
+## Staging lag
+
+Tests stage `link`, `large_transaction`, `sync`, a joiner and a failed disk on real processes. They wait for the right words, and do not time the 10 s. `cpu`, `core` and `cold_pages` have only a test of the rule: on a busy machine the first rightly turns into the second. `dependency` and `snapshot` have none.
+
+The first tests sent 10 MB over 0.1 Mbit/s, and failed twice in ten runs on a starved machine. Connections timed out on so thin a link. They now send 40 MB over 1 Mbit/s.
+
+## Absences that overlap
+
+We expected that pruning stalls while some member is always away. It does not. In the simulator, two of ten members were always cut off, each for 100 s, and every other one restarted meanwhile. Pruning trailed by 312 to 419 s, and that did not grow.
+
+So it trails by three to four absences, and the aim was one. Each of [the three rounds of reports](../docs/internals/pruning.md#three-rounds-of-reports) waits for whoever is away when it begins. The later two guard against late writes, and were not changed. Pruning does stall if the absent members are [retired one after another](bugs/overlapping_silences_stall_pruning.md).
+
+## What a node is doing
+
+One list has slow queries, streams and PostgreSQL sessions, so that `pg_stat_activity` also shows clients of HTTP. A read joins it only when it leaves its client's thread, so quick ones pay nothing. A session pays a lock and a copy of its SQL for each statement. Cancelling a stream drops its source from outside, since the client that most needs cancelling reads nothing, and its stream is never polled.
+
 ## What is left
 
-It passes clippy. 32 tests on real processes passed in one run, on four cores of a busy machine. Six are new, and four of those use Chromium. Before it goes in:
-
-1. Rebase it. `host/running.rs` conflicts. If format 6 has been released by then, its three messages need a new format.
-2. Run its four unit tests, the other suites and the alerts' tests. None has been run.
-3. See each new test fail without its fix, and plant bugs for the new guards.
-4. Find out why `a_node_that_lacks_one_large_write_is_named_with_its_time_and_cause` takes 82 s. About 40 s pass between the page naming the node and turning green again, though the link is restored early in that time.
-5. Test what has no test: the causes `dependency` and `snapshot`, a failed disk's message, a fleet at format 5, the age of a region's lag, the kept focus and the colours' contrast.
-6. The page still shows an "idle lag" on a node that is behind, and should not.
-
-## What it leaves out
-
 - A paused, a killed and a cut-off node are all "out of reach". A refused connection would tell the second from the others.
-- The cause `writer` does not tell CPU from a wait for a core, a sync or cold pages. Nothing is measured in bytes, and no alert uses the new metrics.
-- A joiner's own health still names `retire --force`, wherever it is.
+- Bytes are counted only once they have arrived.
+- A joiner's own health still names `retire --force`, wherever it is, and so does each half of a fleet whose voters are split evenly.
+- No test covers a fleet at format 5, the age of a region's lag, the kept focus or the colours' contrast.
 - The cost at 900 nodes has not been measured.
+- Writes over HTTP and reads that wait for a token are not listed. A resumed subscription shows its id, and not its SQL.
 
 ## Next: one real node in a simulated fleet
 

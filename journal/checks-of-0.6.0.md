@@ -73,4 +73,4 @@ One run of f07fa309, with [the manual's command](../docs/performance.md) and the
 A second reader, a model, judged both of these changes weaker.
 
 - **`recall-no-donor`** is no longer caught by its simulator test, since the changes for bad links. It named a unit test for a while, which does not cover the call in `transfer/mod.rs`. A new history, with 18 members cut off, catches it again: two of its eight seeds take 13.1 s without the recall, and none over 11.3 with it.
-- **`rows-without-schema`** needs a race. The checker found it in the first seed of one run, and in none of five seeds in the next. It may now search 15. Its rate of detection is unmeasured, and a staging that makes the race sure would be better.
+- **`rows-without-schema`** needs a race. The checker found it in the first seed of one run, and in none of five seeds in the next. The three schema changes of a sweep came within 300 ms, which on a slow machine is before the fork. With `--keep-altering` more follow at growing intervals until the sweep ends, and five seeds of five then found it on a starved machine. It searches five again.

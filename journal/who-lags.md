@@ -33,7 +33,7 @@ These counts are computed for 900 nodes and a scrape every 30 s. None was measur
 
 While all 900 are in trouble, each voter gets 900 messages a second. The messages need format 6. Before that, or if no voter answers, status says that it cannot tell.
 
-These messages leave even a node that has no engine, so that one with a failed disk can say so. The first version let them count as a sign of life, which would have kept such a node's relay duty and leases. Review found that before it ran.
+These messages leave even a node that has no engine, so that one with a failed disk can say so. The first version let them count as a sign of life, which would have kept such a node's relay duty and leases. Reading found that before it ran.
 
 ## Why a writer is slow
 

@@ -59,6 +59,9 @@ pub struct Load {
     /// Rows in a large transaction; 0 for none
     #[arg(long, default_value_t = 20_000)]
     pub large_rows: u32,
+    /// Go on adding columns to a table for as long as a sweep of it lasts
+    #[arg(long)]
+    pub keep_altering: bool,
     /// Schema changes a second; 0 for none
     #[arg(long, default_value_t = 0.5)]
     pub schema_rate: f64,
@@ -76,6 +79,7 @@ impl Default for Load {
             strict_share: 0.1,
             more_tokens: 1,
             large_rows: 20_000,
+            keep_altering: false,
             schema_rate: 0.5,
             claim_rate: 0.0,
         }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use super::{Node, Recorder, migrator};
 use crate::history::{Event, Swept};
@@ -12,6 +13,9 @@ use crate::history::{Event, Swept};
 const ABANDONED: (f64, u64) = (0.25, 300);
 /// Between two small updates, and at most between two schema changes.
 const PAUSE_MS: (u64, u64) = (2, 100);
+/// With `--keep-altering`, a further column is added after each of so many pauses. They begin at this
+/// length and grow by half, so that one ends in any large part of the sweep, however slow the machine.
+const GROWING_PAUSES: (usize, Duration) = (15, Duration::from_millis(20));
 
 /// Sweeps on `node` while `other` alters the table, and then asks both what they hold. Any request may fail.
 pub async fn run(recorder: &Recorder, node: &Node, other: &Node) {
@@ -30,12 +34,14 @@ pub async fn run(recorder: &Recorder, node: &Node, other: &Node) {
             sleep(Duration::from_millis(PAUSE_MS.0)).await;
         }
     };
+    let is_sweeping = watch::Sender::new(true);
     let large = async {
         tokio::select! {
             _ = post(workload.sweep(id)) => {}
             () = sleep(hang_up), if rng.f64() < ABANDONED.0 => {}
             () = small => {}
         }
+        is_sweeping.send_replace(false);
     };
     // Each is recorded, so none may be cut short.
     let changes = async {
@@ -46,6 +52,15 @@ pub async fn run(recorder: &Recorder, node: &Node, other: &Node) {
             if migrator::change(recorder, other, id, workload.alter_swept(id, dropped)).await {
                 added = Some(id);
             }
+        }
+        let (mut is_sweeping, mut pause) = (is_sweeping.subscribe(), GROWING_PAUSES.1);
+        for _ in (0..GROWING_PAUSES.0).filter(|_| recorder.load.keep_altering) {
+            if timeout(pause, is_sweeping.wait_for(|it| !it)).await.is_ok() {
+                break;
+            }
+            let id = recorder.next_id();
+            migrator::change(recorder, other, id, workload.alter_swept(id, None)).await;
+            pause += pause / 2;
         }
     };
     tokio::join!(large, changes);

@@ -63,7 +63,7 @@ It asks beside its open stream, so a dead first upstream costs nothing. An upstr
 | The same tasks, on threads that give way | 60% in the program, spread over some thirty layers of futures and hyper |
 | **A loop over the sockets, after hyper has sent the head** | 39% in the program, and 61% in the kernel |
 
-The loop needs no pacing, since each socket gets all that has come since its last turn. It takes three quarters of the cores at most. Only the first and the last were timed on a quiet machine, and not alternately.
+The loop needs no pacing, since each socket gets all that has come since its last turn. It takes three quarters of the cores at most, and about 9 µs for each write to a socket, against about 13 at first. Idle priority for its threads gained nothing, in one run on eight cores. Only the first and the last were timed on a quiet machine, and not alternately.
 
 `meshrow_members` went whole to every stream at each change, which is 100 MB for 900 members and 1,000 followers. Streams now get the rows that differ.
 
@@ -110,7 +110,7 @@ Working that out exposed a real fault. The mark counted batches, and a follower 
 
 ## What is left
 
-- **1,000 followers miss their aims.** First put the light followers on another machine, to learn how much of that is the benchmark. Then try the senders at idle priority, and pace the handshakes.
+- **1,000 followers miss their aims.** First put the light followers on another machine, to learn how much of that is the benchmark. Then pace the handshakes.
 - After an upstream's restart or snapshot, and after a follower's crash or pause, a comparison still reads every table. So does a follower's follower after a schema change.
 - The stand-in fleet gives a follower's links no delay or loss.
 - No test follows over HTTP/2, which only a proxy would use. Such a stream stays on the clients' threads.

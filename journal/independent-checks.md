@@ -1,6 +1,6 @@
 # Independent checks of the write path and the newer features
 
-**In short.** A model that wrote none of the code recorded what clients sent and got back while nodes failed. It also read the code for weak assumptions, and tried features in pairs. No record showed a lost, torn or revived write, with lanes, evaluations and the publisher in use. The records found one wrong answer, and reading and pairs found fourteen more faults, nearly all of them where a linearizable table met an older feature.
+**In short.** A model that wrote none of the code recorded what clients sent and got back while nodes failed. It also read the code for weak assumptions, and tried features in pairs. No record showed a lost, torn or revived write, with lanes, evaluations and the publisher in use. The records found one wrong answer, and reading and pairs found fourteen more faults, nearly all of them where a linearizable table met an older feature. One late run failed `local` on starved cores, and that is open.
 
 ## What was found
 
@@ -18,7 +18,7 @@
 | With three voters and one down, a restart of another stops all claims | Pairs | A limit of decrees, now in the manual |
 | A template prints a NULL as `None` once a filter has touched it. A follower keeps a table that its upstream has lost | Pairs | Now in the manual |
 
-The checker itself had two faults. It did not record its own changes to the claims' table, so a node that was cut off during such a vote seemed to break `local`. That could have failed CI. And its new allowance for power cuts would have excused a node that kept a write and forgot its key.
+The checker itself had two faults. It did not record its own changes to the claims' table, so a node that was cut off during such a vote seemed to break `local`. That could have failed CI. And its new allowance for power cuts would have excused a node that kept a write and forgot its key. Both are fixed. It still gives an error, and no verdict, if no node answers at the end.
 
 ## The promises, and what checks them
 
@@ -77,6 +77,8 @@ The recorder's runs took 30 to 100 s of faults each, on three to six shared core
 | 9f590c88 | 17 | Every write made slow and large | 1,534; 633 | | Held |
 | 7afaa427 | 18 | Five nodes, every kind of fault | 20,986; 2,291 | 76; 29 | Held |
 | 7afaa427 | 19 | Three nodes, 48 writers | 11,741; 1,539 | 4,842; 2,727 | Held |
+| 910f615b | 20 | Four nodes, 32 writers | 4,928; 2,095 | 657; 296 | Held |
+| 910f615b | 21 | Lowered, on three cores, so no lanes | 18,634; 1,150 | 18,697; 1,206 | Held |
 
 | Commit | The checker's flags | Result |
 |---|---|---|
@@ -84,10 +86,12 @@ The recorder's runs took 30 to 100 s of faults each, on three to six shared core
 | a3abdb46 | `--seed 2 --claim-rate 100 --followers 4 --gap 40 --duration 90` | **`local` failed 51 times: C** |
 | Before 777194ee | `--seed 1 --claim-rate 100` | Passed. New kinds of fault had changed what the seed does. A clock still leapt back |
 | 7afaa427 | `--seed 3 --claim-rate 100 --followers 3 --duration 90` | Passed |
+| 7afaa427 | `--seed 2 --claim-rate 100 --followers 4 --gap 40 --duration 90` | **`local` failed twice: D.** The other promises held |
 
 - **A, the recorder.** After a boot, a node refuses an old key until a wiped member is retired, as the manual says. The recorder now retires it.
 - **B, the recorder.** It took a node's correct warning that its disk was rolled back for damage.
 - **C, the checker's** unrecorded schema change, as above.
+- **D, open.** Two plain writes took 6.1 and 6.4 s, where the check allows 5. Nine nodes of a development build shared three cores, at a sixth of the machine's speed. Each write ended just after a large transaction of its own node, which had taken 8 to 12 s. That points to waiting for that transaction, and not for a peer. It was not traced, or run again.
 
 **The scripts of earlier bugs** ran once, on a3abdb46, without the 17 that time the machine. Of 240, 222 passed, none failed, and 18 could not stage their case. Nine of those have not staged since both nodes of a pair vote, and four use undo's old interface. One does not stage on 0.5.0 either. Two need the first release, and two need tools that were not built.
 

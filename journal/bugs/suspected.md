@@ -6,6 +6,7 @@ These come from reading the code, or were seen once or twice. None has a test or
 |---|---|---|
 | Hang | A cloud disk with a cap on operations stopped commits for 10 s in 0.2.0. [The remedy](../capped-disk.md) has run only on an imitated one. | [writer](../writer.md) |
 | Hang | The checker's promise of local answers has failed on starved machines. | [checker](../checker.md) |
+| Delay | On starved cores, two plain writes took 6 s. Each ended just after a large transaction of its own node. | [checks](../independent-checks.md#every-run) |
 | Hang | On starved cores, schema changes under load were refused for 15 s after a fleet-wide power cut, in two runs of two. | [checks](../checks-of-0.6.0.md#what-failed-and-why) |
 | Hang | On a full Btrfs, a running node with peers stopped answering reads in three of six trials, until there was room. A large subscription may never start under load. | [disk use](../disk-use.md) |
 | Hang | A key of 60 MB makes a node drop frames for its peers. The rows still spread. | |

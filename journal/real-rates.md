@@ -108,7 +108,7 @@ Two cores run none of the new code, so their rows show the noise.
 - **A peer's row takes the writer 3.0 to 3.8 µs, and took 6.5 to 7.1.** At 211,000 a second the writer was 63% busy, and the node used two of its four cores. So its CPU would allow about 330,000, which no run has shown. Something else bounds these runs: the four feeders, their pace, or the links. At 240,000 the fleet fell to 131,000, and we do not know why.
 - **Own rows cost half as much again as in 0.5.0** while they are evaluated: 34 to 38 µs against 21 to 25. The 129,000 above did not recur.
 - **Two cores are still slower.** The writer takes 14.0 to 15.7 µs against 12.5 to 15.8. Two profiles had the same shape, and we found no cause.
-- **Runs at 58,000 and 85,000 took all that was offered, and yet had a lag of over 2 s.** That looks like the link's stall again. Its transport also drops spare copies by itself, and those count as lost. We did not trace these runs.
+- **Runs at 58,000 and 85,000 took all that was offered, and yet had a lag of over 2 s.** We did not trace these two, but [others like them](#the-stalls-that-remain).
 
 ### Clients that take turns
 
@@ -120,6 +120,56 @@ Two cores run none of the new code, so their rows show the noise.
 | Now | 0.61, 0.59, 0.53 | 0.74, 0.71, 0.66 | 0.73, 0.66, 0.67 |
 | With the patch, `R_TOGGLE=3` | 0.66, 0.60, 0.64 | 0.61, 0.61, 0.56 | 0.63, 0.65, 0.65 |
 | Target | 1 | 2 | 2 |
+
+## The stalls that remain
+
+**The transport takes a sound path for lossy, and then holds a busy origin to its window of datagrams.** The queue that this makes in the sender passes for a jam, so pushes are withheld, and the pull waits 2 s. Nothing is fixed yet.
+
+We ran 52c8f92e with counters, on two nodes 96 ms apart by round trip, on a busy machine. Of nine runs at 30,000 to 55,000 rows a second, two had the stall: p99 lags of 2,199 and 2,160 ms, the second with a median of 58.
+
+| Step | Evidence |
+|---|---|
+| 1. A batch of up to 4,800 bytes is light, whatever its origin weighs (`Weights::weigh`). So it goes in datagrams, with a spare copy | Up to 4.4 MB/s were offered to a window of 128 KiB, which carries 1.3 |
+| 2. `Gauge` finds the path lossy, and that lasts 10 s | 13 of the 14 runs below. Yet 860 of 861 logged rounds had no loss |
+| 3. On a lossy path, what the window has no room for waits in the sender (`shuns_stream`). Otherwise it goes by TCP | Up to 230 pieces waited, and spare copies were dropped. Answers came up to 365 ms late, while the transport saw no queue |
+| 4. The link then counts as thin for 6 s. The origin goes in the bulk lane, and lag is good. When that ends, the flood returns to a path that is still lossy | Both stalls began within a second of that end |
+| 5. Answers over 250 ms late are a jam, so `Link::takes` withholds batches | 111 and 322 were withheld in the two runs |
+| 6. The receiver has been told that the link is full, so it leaves the gap to pushes for 2 s (`STREAMING`) | Read in the code, and not tested. In the run that we followed, the first withheld version came 2,166 ms after its commit |
+
+Steps 1, 3, 4 and 5, and the verdict of step 2, were seen in logs. The verdict's counter came after the two stalls, so no one run shows the whole chain.
+
+**Why the verdict is reached is a guess.** One report can set it. An overtaken datagram counts as lost, and is made up for in the next report, but `lossy_until` is not taken back. About six overtaken at once would do, and would leave the round's loss at zero, as we saw. We logged no single reports, and do not know whether the kernel or link shaping reorders them. So a real network may show this more, or less.
+
+### A trial fix
+
+[The patch](../experiments/rate/heavy.patch) has the counters. With `R_FIX=1`, an origin that weighs over 384 KiB is heavy even in short batches. `R_FIX=2` was a wrong guess: that a reported queue, and not loss, makes frames wait. Each had 14 runs of 8 s, offered 58,000 rows a second on two cores, four fleets at once on an idle machine, without LTO.
+
+| | 52c8f92e | `R_FIX=1` | `R_FIX=2` | 0.5.0 |
+|---|---|---|---|---|
+| Runs in which frames waited for a "lossy" path | 13 | **1** | 13 | |
+| Runs in which the link counted as losing | 10 | **0** | 10 | |
+| Batches reported missing | 67 to 246 | **0 to 37** | 53 to 156 | |
+| The latest answer, ms beyond the quickest | 11 to 184 | **10 to 17** | 19 to 233 | |
+| Runs with withheld batches | 0 | 0 | 0 | |
+| p99 lag, ms: median | 1,608 | 1,446 | 1,549 | 778 |
+| range | 711 to 2,920 | 612 to 2,617 | 355 to 2,514 | 342 to 1,875 |
+
+**The patch removes the sender's queue. That it cures the lag is not shown.** Two cores could not take 58,000 there, so no run reached a jam, and the lag is the origin's own backlog. The patch has passed no tests. It also takes spare copies and datagrams from such an origin, which may cost much on a path that is truly lossy.
+
+**So overload alone gives a lag of 2 s at this rate,** and it hit the new code harder than 0.5.0. The 2,261 ms in the table above may have been either. A stall has a median near the network's, and overload does not.
+
+### Ruled out
+
+- **A verdict of "losing" that lasts until the origin is left to pulls.** A build from just before 498f9ea7 landed showed it: pushes stopped 3 s after spare copies did. On 52c8f92e no limit was set in any of the 42 runs above, nor in the two stalls.
+- **Dropped spare copies as the cause.** They do count as lost, and so do frames that TCP brings out of order. That makes the link thin, which by itself cost no lag.
+- **A backlog in the bulk lane,** which none of the 42 reported.
+
+### What to try
+
+1. Log single reports, and let loss count only once the next report has not made it up.
+2. Repeat the trial at a rate that the node takes, such as 50,000 with LTO, and on a lossy link.
+3. Do not let time in the sender's own window pass for a jam.
+4. Pull at once when later pushes have passed a gap.
 
 ## What failed
 
@@ -133,7 +183,7 @@ The older test of evaluations fails on about one new seed in sixty, such as 104.
 
 ## Next
 
-1. Trace the remaining stalls of 2 s, and the fall of five nodes at 240,000 rows a second. They decide the targets before CPU does. `experiments/rate/run … small peer` shows both.
+1. Cure [the stalls that remain](#the-stalls-that-remain), and trace the fall of five nodes at 240,000 rows a second. They decide the targets before CPU does. `experiments/rate/run … small peer` shows both.
 2. Run `meshrow bench targets --only rate` at full size, for 30 s and on a disk. Only its short form has run.
 3. HTTP and JSON take 36 µs for a transaction, and allocate for each statement and value. Parse into one arena.
 4. The writer reads each row's versions for the log, and the lanes read them again: about a tenth of the writer.

@@ -8,6 +8,6 @@
 meshrow bench --nodes 2 --regions 2 --rows 2M --rate 60k --write-on n0 --no-strict --read-rate 0 --duration 7 --bulk-at 1 --bulk-at 3
 ```
 
-**Open.** One cause is fixed: a link that had missed some batches counted as losing for good. But [later runs](../real-rates.md#against-050) still had such lag, and we have not traced them. The transport drops spare copies when it sees a queue of 25 ms, and the sender counts those as the link's losses. That is the next suspect.
+**Open.** One cause is fixed: a link that had missed some batches counted as losing for good. But [later runs](../real-rates.md#against-050) still had such lag. In those that [we traced](../real-rates.md#the-stalls-that-remain), the transport took a sound path for lossy, and frames waited for datagrams instead of taking TCP. The late answers then passed for a jam. No fix is proved.
 
 **Test.** `an_old_loss_does_not_last_while_only_uncounted_batches_go` is for the cause that was fixed. None shows the rest.

@@ -26,7 +26,7 @@ pub(crate) const SLOW: Duration = Duration::from_secs(15 * 60);
 pub struct Client {
     pub(crate) http: reqwest::Client,
     pub(crate) base: Url,
-    token: Option<HeaderValue>,
+    access_token: Option<HeaderValue>,
 }
 
 /// How a query runs.
@@ -115,7 +115,11 @@ impl Client {
         // A node is near its clients, and a proxy meant for the internet could not reach it.
         let http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
         let http = http.tls_backend_preconfigured(tls::config(base.scheme() == "https")).build();
-        Ok(Self { http: http.map_err(|error| Error::transport(&base, &error))?, base, token: None })
+        Ok(Self {
+            http: http.map_err(|error| Error::transport(&base, &error))?,
+            base,
+            access_token: None,
+        })
     }
 
     /// Sends an access token, from the node's tokens file, with every call.
@@ -123,7 +127,7 @@ impl Client {
         let mut token: HeaderValue =
             format!("Bearer {}", token.trim()).try_into().map_err(|_| Error::AccessToken)?;
         token.set_sensitive(true);
-        Ok(Self { token: Some(token), ..self })
+        Ok(Self { access_token: Some(token), ..self })
     }
 
     /// Runs one read-only statement.
@@ -383,8 +387,9 @@ impl Client {
         patience: Duration,
     ) -> Result<Response, Error> {
         let transport = |error| Error::transport(&self.base, &error);
-        let request = request
-            .headers(self.token.iter().map(|it| (header::AUTHORIZATION, it.clone())).collect());
+        let request = request.headers(
+            self.access_token.iter().map(|it| (header::AUTHORIZATION, it.clone())).collect(),
+        );
         let exchange = async {
             let response = request.send().await.map_err(transport)?;
             let status = response.status();

@@ -12,8 +12,8 @@ static LOWERED: AtomicU8 = AtomicU8::new(0);
 pub enum Path {
     /// Effects are sorted, and merged in bulk.
     Sorting,
-    /// A transaction is merged on a fork.
-    Forks,
+    /// A transaction is merged on a shadow.
+    Shadows,
     /// Peers get its effects before it commits.
     Previews,
     /// Effects, pages and versions leave memory.
@@ -29,7 +29,7 @@ pub enum Path {
 impl Path {
     pub const ALL: [Self; 7] = [
         Self::Sorting,
-        Self::Forks,
+        Self::Shadows,
         Self::Previews,
         Self::Spilling,
         Self::Slow,

@@ -18,7 +18,7 @@ use meshrow_schema::Change;
 use meshrow_store::{Rehearsals, Request, Script, Statements};
 use parking_lot::Mutex;
 
-use crate::client::fence::{self, Fence};
+use crate::client::barricade::{self, Barricade};
 use crate::client::replies::Key;
 use crate::client::shown::Reading;
 use crate::client::undo::UndoWriter;
@@ -53,7 +53,7 @@ impl Disk {
         dir.check_finished()?;
         recovery::check_usable(&dir)?;
         let shared = Arc::new(Shared::new(dir.db_path(), options, Box::new(notify)));
-        fence::restore(&shared);
+        barricade::restore(&shared);
         let for_writer = shared.clone();
         let writer = thread::Builder::new()
             .name("writer".into())
@@ -152,7 +152,7 @@ impl Disk {
         migration::draft(&self.shared, change, &Request::Script(script), run_time)
     }
 
-    /// Prepares a slow schema change on a fork. If its decree passes before the result is dropped,
+    /// Prepares a slow schema change on a shadow. If its decree passes before the result is dropped,
     /// the node reuses that work. This blocks.
     pub fn begin_early(&self, change: &Change) -> Option<Arc<EarlyChange>> {
         let Status::Running(origin) = self.shared.queue.lock().status else { return None };
@@ -167,8 +167,8 @@ impl Disk {
     /// This member's answer to a reservation whose marker it holds, unless it must wait for a vote.
     pub fn answer_reservation(&self, member: MemberId) -> Option<Answer> {
         let schema_number = self.schema_number();
-        let is_fenced = self.shared.queue.lock().fences.hold_writes(schema_number);
-        (!is_fenced).then(|| self.with_fleet_state(|it| Answer::of(it, member)))
+        let is_barricaded = self.shared.queue.lock().barricades.hold_writes(schema_number);
+        (!is_barricaded).then(|| self.with_fleet_state(|it| Answer::of(it, member)))
     }
 
     /// Resolves when the slow write that runs now, if any, is over.
@@ -179,32 +179,32 @@ impl Disk {
     }
 
     /// Holds this node's writes for a migration that has no rows. This blocks.
-    pub fn fence(&self) -> Result<Fence, ApiError> {
-        Fence::raise(&self.shared).inspect(Fence::note_drafted)
+    pub fn barricade(&self) -> Result<Barricade, ApiError> {
+        Barricade::raise(&self.shared).inspect(Barricade::note_drafted)
     }
 
-    /// Waits for the fence of a migration whose outcome is unknown, since its client gave up or the
-    /// node was restarted. The caller must find that out, and [settle](Fence::settle) it.
-    pub async fn undecided(&self) -> Fence {
-        Fence::undecided(&self.shared).await
+    /// Waits for the barricade of a migration whose outcome is unknown, since its client gave up or the
+    /// node was restarted. The caller must find that out, and [settle](Barricade::settle) it.
+    pub async fn undecided(&self) -> Barricade {
+        Barricade::undecided(&self.shared).await
     }
 
-    /// Waits until a fence has begun to hold writes for a vote. They are soon refused, unless the
+    /// Waits until a barricade has begun to hold writes for a vote. They are soon refused, unless the
     /// caller [keeps hearing the voters](Self::hear_voters).
     pub async fn vote_begun(&self) {
         self.shared.undecided.drafted.notified().await;
     }
 
-    /// Tells the fences how long ago all the voters last answered. Returns whether they need
+    /// Tells the barricades how long ago all the voters last answered. Returns whether they need
     /// further calls.
     pub fn hear_voters(&self, ago: Option<Duration>) -> bool {
-        self.shared.queue.lock().fences.hear_voters(ago)
+        self.shared.queue.lock().barricades.hear_voters(ago)
     }
 
-    /// For how long a fence has held writes for a vote that is not going well.
-    pub fn fenced_for(&self) -> Duration {
+    /// For how long a barricade has held writes for a vote that is not going well.
+    pub fn barricaded_for(&self) -> Duration {
         let schema_number = self.schema_number();
-        let since = self.shared.queue.lock().fences.stalled_since(schema_number);
+        let since = self.shared.queue.lock().barricades.stalled_since(schema_number);
         since.map_or(Duration::ZERO, |since| crate::writer::queue::now().saturating_sub(since))
     }
 
@@ -230,7 +230,8 @@ impl Disk {
         let is_wanted = matches!(work, Work::Client(..)) && wants_evaluations.load(Relaxed);
         let evaluation = is_wanted.then(|| evaluators.evaluate(&request, &options.limits));
         let evaluation = evaluation.flatten().map(Box::new);
-        let terms = key.map(|key| Terms { key, after, is_blind, source, fence: None, evaluation });
+        let terms =
+            key.map(|key| Terms { key, after, is_blind, source, barricade: None, evaluation });
         let queued = terms.and_then(|terms| self.shared.submit(work, terms));
         async move {
             let (answer, _request) = (queued?, request);

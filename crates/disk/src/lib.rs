@@ -11,7 +11,7 @@
 //! | `handle`, `run` | The entry points: [`Disk`] for clients, and [`Run`] for the engine |
 //! | `writer` | The writer's queue, loop and batches |
 //! | `client` | Replies, idempotency keys and tokens, and writes too slow for the writer |
-//! | `large` | Large transactions and index builds, done on a fork of the file |
+//! | `large` | Large transactions and index builds, done on a shadow of the file |
 //! | `snapshot` | Making, receiving and installing snapshots |
 //! | `staging` | Reassembling peers' large transactions from fragments |
 //! | `directory` | The lock, and the formats of the small files |
@@ -49,7 +49,7 @@ use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId};
 use meshrow_core::transfer::Budget;
 use meshrow_store::{Limits, Readers};
 
-pub use client::fence::Fence;
+pub use client::barricade::Barricade;
 pub use client::migration::Draft;
 pub use client::replies::memory::{AWAITS_SEAL, time_of_key};
 pub use client::replies::{
@@ -202,11 +202,11 @@ pub struct Stats {
     pub rows_mended: u64,
     /// How often the file was compacted, or given indexes that were built beside it.
     pub rearranged: u64,
-    /// How many transactions were prepared on a fork, and shown from there.
+    /// How many transactions were prepared on a shadow, and shown from there.
     pub prepared: u64,
-    /// The forks among those that were made before their transactions came.
+    /// The shadows among those that were made before their transactions came.
     pub begun_early: u64,
-    /// Peers' previews that have got a fork.
+    /// Peers' previews that have got a shadow.
     pub previews: u64,
     /// A warning for each table that it refuses, because its rows differ from its peers'.
     pub refused: Vec<String>,

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`durable`] | Commits, checkpoints and crash recovery |
 //! | [`file`] | The file's layout, and the VFS under SQLite |
-//! | [`forks`] | Copy-on-write copies of the pages |
+//! | [`shadows`] | Copy-on-write copies of the pages |
 //! | [`integrity`] | Page checksums, and checks of the structure |
 //! | [`pager`] | The open batch's dirty pages |
 //!
@@ -13,22 +13,23 @@
 pub mod durable;
 pub mod error;
 pub mod file;
-pub mod forks;
 pub mod integrity;
 pub mod pager;
+pub mod shadows;
 
 pub use durable::drain::{Lease, ReadKind};
 pub use durable::{
     Admission, Blanked, Companions, DirectInstall, Durability, Exposure, PageScan, PageSnapshot,
     Pages, Publication, Rescued, ShownCommit, ShownPages, Usage, consolidate, disconnect_orphans,
-    disconnect_readers, has_lost_name, is_hidden, repair, replace_spare_pages, rescue, unseal,
+    disconnect_readers, has_lost_name, is_hidden, remove_imprint, repair, replace_spare_pages,
+    rescue,
 };
 pub use error::{Error, MAX_ROW_BYTES, Result, unknown_time};
 pub use file::copy::WriteBehind;
 pub use file::staged::{Arrived, StagedFile};
 pub use file::{keep_temporary_files_in, open_to_read, open_to_salvage, read_meta};
-pub use forks::fork;
 pub use integrity::alarm::Alarm;
 pub use integrity::structure::{check_structure, check_trees};
 pub use integrity::unreadable::{allow_restart, has_restarted, prepare_restart};
 use meshrow_budget::budget;
+pub use shadows::shadow;

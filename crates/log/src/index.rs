@@ -56,7 +56,7 @@ impl Part {
     }
 
     /// Gives back spare capacity, once no more records will come.
-    pub fn seal(&mut self) {
+    pub fn shrink(&mut self) {
         for runs in self.runs.values_mut() {
             runs.shrink_to_fit();
             runs.iter_mut().for_each(|run| run.offsets.shrink_to_fit());

@@ -55,7 +55,7 @@ pub fn scan(dir: &Path) -> Result<Option<Scanned>, Error> {
     for pair in starts.windows(2) {
         let segment = open(pair[0])?;
         if segment.log_id == log_id {
-            parts.push(scan_sealed(segment, pair[1] - pair[0], &mut findings)?);
+            parts.push(scan_closed(segment, pair[1] - pair[0], &mut findings)?);
         } else {
             // Replay must not step over the hole, so what came before it is let go as well.
             findings.damage.push(pair[0]);
@@ -73,9 +73,9 @@ pub fn scan(dir: &Path) -> Result<Option<Scanned>, Error> {
     Ok(Some(Scanned { parts, findings, last_batch, written_to }))
 }
 
-/// A sealed segment was synced up to where the next begins, so any gap in it is damage. Bodies
+/// A closed segment was synced up to where the next begins, so any gap in it is damage. Bodies
 /// are checked when they are read.
-fn scan_sealed(segment: Segment, len: u64, findings: &mut Findings) -> io::Result<Part> {
+fn scan_closed(segment: Segment, len: u64, findings: &mut Findings) -> io::Result<Part> {
     let segment = Arc::new(segment);
     let mut part = Part::new(segment.clone());
     let mut walk = Walk::new(&segment, false)?;
@@ -86,7 +86,7 @@ fn scan_sealed(segment: Segment, len: u64, findings: &mut Findings) -> io::Resul
         findings.damage.push(part.end());
     }
     part.len = len;
-    part.seal();
+    part.shrink();
     Ok(part)
 }
 

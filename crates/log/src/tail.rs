@@ -311,16 +311,16 @@ impl Tail {
             || self.active.file.set_len(self.synced).and_then(|()| self.sync_file()).is_ok()
     }
 
-    /// Seals the active segment, which must have no batch open, and starts the next.
+    /// Closes the active segment, which must have no batch open, and starts the next.
     fn roll(&mut self, next: Segment) {
         (self.active, self.is_linked) = (Arc::new(next), self.link());
         (self.synced, self.written, self.padded) = (SEGMENT_HEADER, SEGMENT_HEADER, SEGMENT_HEADER);
         let mut parts = self.reader.parts_mut();
-        parts.last_mut().map(Part::seal);
+        parts.last_mut().map(Part::shrink);
         parts.push(Part::new(self.active.clone()));
     }
 
-    pub fn seal(&mut self) -> Result<Position, Error> {
+    pub fn close_segment(&mut self) -> Result<Position, Error> {
         self.sync()?;
         let (log_id, start) = (self.id(), self.end());
         let next = match Segment::create(&self.dir, log_id, start) {

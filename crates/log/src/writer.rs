@@ -23,7 +23,7 @@ const MOST_WAITING_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// A segment that has reached this size is sealed before the next batch.
+    /// A segment that has reached this size is closed before the next batch.
     pub segment_bytes: u64,
     pub faults: Faults,
 }
@@ -191,9 +191,9 @@ impl Log {
 
     /// Syncs, and starts a new segment. Returns the position before which `trim` can then remove
     /// every record. This needs no room on the disk.
-    pub fn seal(&mut self) -> Result<Position, Error> {
+    pub fn close_segment(&mut self) -> Result<Position, Error> {
         self.sync()?;
-        self.with_tail(Tail::seal)
+        self.with_tail(Tail::close_segment)
     }
 
     /// From the next `open`, no replay passes through the records so far. They can still be read.
@@ -211,11 +211,11 @@ impl Log {
     /// it has more.
     pub fn excess(&self, max_bytes: u64) -> Option<Position> {
         let (parts, end) = (self.reader.parts(), self.end());
-        let sealed = parts[..parts.len() - 1].iter();
-        sealed.take_while(|part| end - part.end() >= max_bytes).last().map(Part::end)
+        let closed = parts[..parts.len() - 1].iter();
+        closed.take_while(|part| end - part.end() >= max_bytes).last().map(Part::end)
     }
 
-    /// Removes the sealed segments that end at or before `position`.
+    /// Removes the closed segments that end at or before `position`.
     pub fn trim(&mut self, position: Position) -> io::Result<()> {
         self.trim_later(position)()
     }

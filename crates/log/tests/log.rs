@@ -99,8 +99,8 @@ fn a_record_of_300_megabytes_reads_back_and_outlives_its_segment() {
     log.sync().unwrap();
     let (mut log, _) = reopen(dir.path());
     let record = log.reader().read(at).unwrap();
-    let sealed = log.seal().unwrap();
-    log.trim(sealed).unwrap();
+    let closed = log.close_segment().unwrap();
+    log.trim(closed).unwrap();
     assert!(record.payload == large);
     assert_eq!(segments(dir.path()).len(), 1);
 }
@@ -401,14 +401,14 @@ fn a_segment_that_a_full_disk_left_empty_continues_the_log_and_gets_its_header()
         let dir = tempfile::tempdir().unwrap();
         let mut log = Log::create(dir.path(), 7, small()).unwrap();
         write_batch(&mut log, [id(1, 1)]);
-        let (sealed, end) = (log.seal().unwrap(), log.end());
-        log.trim(if is_trimmed { sealed } else { 0 }).unwrap();
+        let (closed, end) = (log.close_segment().unwrap(), log.end());
+        log.trim(if is_trimmed { closed } else { 0 }).unwrap();
         fs::write(segments(dir.path()).pop().unwrap(), []).unwrap();
 
         let (mut log, findings) = reopen(dir.path());
         assert_eq!((findings, log.id(), log.end()), (Findings::default(), 7, end));
         write_batch(&mut log, [id(1, 2)]);
-        log.trim(sealed).unwrap();
+        log.trim(closed).unwrap();
         fs::remove_file(dir.path().join("synced")).unwrap();
         assert_eq!(contents(&reopen(dir.path()).0), [id(1, 2)]);
     }

@@ -322,7 +322,7 @@ fn verify_names_a_node_that_differs_or_is_silent_until_it_is_retired() {
     let path = status["db_path"].as_str().unwrap();
     assert!(shell.on("n1", &["status"]).ok().contains(path));
     shell.fleet.stop("n1").unwrap();
-    meshrow_store::unseal(path.as_ref()).unwrap();
+    meshrow_store::remove_imprint(path.as_ref()).unwrap();
     let file = rusqlite::Connection::open(path).unwrap();
     file.execute("INSERT INTO notes VALUES ('behind its back', NULL, NULL)", []).unwrap();
     drop(file);

@@ -12,7 +12,7 @@ pub struct HistoryEntry {
     pub time: u64,
     /// The node that took it.
     pub node: String,
-    /// The name of the access token that made it. It is empty on a node without tokens.
+    /// The name of the access token that made it. It is empty on a node that needs none.
     pub client: String,
     pub tables: Vec<TableChanges>,
     /// Whether the values that it replaced were kept.

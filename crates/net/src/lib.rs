@@ -309,7 +309,7 @@ impl Transport {
         }
     }
 
-    /// Sends the datagrams that [`send`](Self::send) has sealed, in one system call. Returns whether
+    /// Sends the datagrams that [`send`](Self::send) has encrypted, in one system call. Returns whether
     /// frames were queued for TCP since the last call, which leave only when the caller yields.
     pub fn flush(&self) -> bool {
         self.shared.datagrams.flush();

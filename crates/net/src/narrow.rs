@@ -146,7 +146,7 @@ async fn try_once(shared: &Arc<Shared>, peer: Address) -> Result<(), HandshakeEr
 fn full_segment(cipher: &mut TransportState) -> Result<Vec<u8>, snow::Error> {
     let mut records = Vec::new();
     while records.len() < MAX_SEGMENT as usize {
-        records.extend(record::seal(cipher, &[])?);
+        records.extend(record::encrypt(cipher, &[])?);
     }
     Ok(records)
 }

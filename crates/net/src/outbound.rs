@@ -285,7 +285,7 @@ impl Sender<'_> {
                 }
                 carrier.streamed += batch.frames as u64;
                 let record =
-                    record::seal(&mut cipher, &{ batch.plain }).map_err(io::Error::other)?;
+                    record::encrypt(&mut cipher, &{ batch.plain }).map_err(io::Error::other)?;
                 tally.writes.add(1);
                 tally.bytes_out.add(record.len());
                 overseer.valve.wake.notify_one();

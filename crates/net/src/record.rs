@@ -54,7 +54,7 @@ fn take_length(plain: &mut &[u8]) -> Result<usize, Malformed> {
 }
 
 /// Encrypts at most [`MAX_PLAIN`] bytes into a record with its length.
-pub(crate) fn seal(cipher: &mut TransportState, plain: &[u8]) -> Result<Vec<u8>, snow::Error> {
+pub(crate) fn encrypt(cipher: &mut TransportState, plain: &[u8]) -> Result<Vec<u8>, snow::Error> {
     let mut record = vec![0; 2 + plain.len() + TAG];
     let length = cipher.write_message(plain, &mut record[2..])?;
     record[..2].copy_from_slice(&(length as u16).to_be_bytes());
@@ -177,7 +177,7 @@ mod tests {
             sent.iter().for_each(|frame| drop(outbox.push(route, frame.clone(), None).unwrap()));
             let batches = std::iter::from_fn(|| outbox.take(route));
             let stream: Vec<u8> =
-                batches.flat_map(|batch| seal(&mut cipher, &batch.plain).unwrap()).collect();
+                batches.flat_map(|batch| encrypt(&mut cipher, &batch.plain).unwrap()).collect();
 
             let (mut rest, mut scratch, mut received) =
                 (&stream[..], vec![0; MAX_RECORD], Vec::new());
@@ -199,7 +199,7 @@ mod tests {
     fn altered_repeated_and_empty_records_are_refused() {
         let feed = |alter: fn(&mut Vec<u8>)| {
             let (mut cipher, mut decoder) = ciphers();
-            let mut record = seal(&mut cipher, &[1, 42]).unwrap();
+            let mut record = encrypt(&mut cipher, &[1, 42]).unwrap();
             alter(&mut record);
             decoder.feed(&record, &mut vec![0; MAX_RECORD], &mut Vec::new())
         };

@@ -12,13 +12,13 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::Deserialize;
 
 use crate::text_file::read_text;
-use crate::tokens::{self, User};
+use crate::users::{self, User};
 
 /// The settings of [`Access`], as given. In the file they are the table `[clients]`.
 #[derive(Clone, Default, clap::Args, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AccessOptions {
-    /// Require a token of every client. Each line is `NAME metrics|read|write|admin TOKEN [GRANT]...`
+    /// Require an access token of every client. Each line is `NAME metrics|read|write|admin TOKEN [GRANT]...`
     #[arg(long, env = "MESHROW_TOKENS_FILE", value_name = "FILE")]
     pub tokens_file: Option<PathBuf>,
 
@@ -30,12 +30,12 @@ pub struct AccessOptions {
     #[arg(long, env = "MESHROW_TLS_KEY", value_name = "FILE")]
     pub tls_key: Option<PathBuf>,
 
-    /// Listen for clients beyond loopback without tokens or without TLS
+    /// Listen for clients beyond loopback without access tokens or without TLS
     #[arg(long, env = "MESHROW_INSECURE", value_name = "BOOL", value_parser = BoolishValueParser::new())]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub insecure: Option<bool>,
 
-    /// A DNS name at which a node without tokens answers HTTP clients (repeatable)
+    /// A DNS name at which a node without access tokens answers HTTP clients (repeatable)
     #[arg(
         long = "allow-host",
         env = "MESHROW_ALLOW_HOSTS",
@@ -63,7 +63,7 @@ impl AccessOptions {
     /// Fills the gaps from `file`, and reads the files that are named.
     pub(crate) fn resolve(self, file: Self) -> Result<Access> {
         let users = self.tokens_file.or(file.tokens_file).map(|path| {
-            tokens::parse(&read_text(&path)?)
+            users::parse(&read_text(&path)?)
                 .with_context(|| format!("cannot use {}", path.display()))
         });
         let mut chain_text = String::new();
@@ -87,7 +87,7 @@ impl AccessOptions {
 }
 
 impl Access {
-    /// Whether there are no tokens, so that every client is an admin.
+    /// Whether there are no access tokens, so that every client is an admin.
     pub fn is_open(&self) -> bool {
         self.users.is_empty()
     }
@@ -109,14 +109,14 @@ impl Access {
         self.users.iter().find(|user| user.caller.name() == name)
     }
 
-    pub fn user_with_token(&self, token: &str) -> Option<&Arc<User>> {
-        self.users.iter().find(|user| user.has_token(token))
+    pub fn user_with_access_token(&self, token: &str) -> Option<&Arc<User>> {
+        self.users.iter().find(|user| user.has_access_token(token))
     }
 
     /// Fails if only a restart can put this in the place of `old`. Peers know a node's URL, and
     /// connections that needed no token cannot be asked for one.
     pub(crate) fn check_follows(&self, old: &Self) -> Result<()> {
-        ensure!(self.is_open() == old.is_open(), "turning tokens on or off needs a restart");
+        ensure!(self.is_open() == old.is_open(), "turning access tokens on or off needs a restart");
         ensure!(self.tls.is_some() == old.tls.is_some(), "turning TLS on or off needs a restart");
         Ok(())
     }

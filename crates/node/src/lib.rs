@@ -14,7 +14,7 @@
 //! | `http` | The HTTP routes, which call [`Node`] |
 //! | `dns` | The DNS port |
 //! | `threads`, `listen` | The threads and sockets that serve clients |
-//! | `access`, `tokens` | Authenticating clients |
+//! | `access`, `users` | Authenticating clients |
 //! | `secret`, `ticket` | Authenticating peers |
 
 mod access;
@@ -42,8 +42,8 @@ mod seeds;
 mod text_file;
 mod threads;
 mod ticket;
-mod tokens;
 mod usage;
+mod users;
 mod vitals;
 mod writer_time;
 
@@ -62,5 +62,5 @@ pub use run::{init, init_from_existing, restore, run};
 pub use seeds::Seed;
 pub use text_file::decode_text;
 pub use threads::{block_in_place, bring_along};
-pub use tokens::User;
+pub use users::User;
 pub use vitals::{Vital, exit_when_a_part_dies};

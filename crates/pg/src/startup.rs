@@ -292,7 +292,7 @@ impl AuthSource for Passwords {
         // An unknown name fails just as a wrong password does, and so does one that may run no SQL.
         let user = self.access.user(login.user().unwrap_or_default());
         let token = match user.filter(|it| it.caller.role() >= Role::Read) {
-            Some(user) => user.token.clone(),
+            Some(user) => user.access_token.clone(),
             None => format!("{:?}", random()?),
         };
         let salted = gen_salted_password(&token, &self.salt, SCRAM_ITERATIONS)?;

@@ -14,8 +14,8 @@ pub mod workspace;
 
 use meshrow_budget::{Spool, budget};
 use meshrow_file::{
-    Error, Exposure, MAX_ROW_BYTES, Result, ShownCommit, ShownPages, durable, error, file, forks,
-    integrity, pager, repair,
+    Error, Exposure, MAX_ROW_BYTES, Result, ShownCommit, ShownPages, durable, error, file,
+    integrity, pager, repair, shadows,
 };
 use meshrow_tables::{View, bound, owned, rows};
 pub use read::by_key::{Connected, KeyedTable};
@@ -39,6 +39,6 @@ pub use sql::sandbox::timed_out;
 pub use sql::schema::{SCHEMA_CHANGED, Schema, Statements};
 pub use sql::script::{Borrower, Input, Line, Record, Script, Seen, Step};
 pub use sql::turn::Rivals;
-pub use workspace::passing::{Amended, Forker, Passing, SlowWrite};
+pub use workspace::passing::{Amended, Passing, ShadowMaker, SlowWrite};
 pub use workspace::sequencer::{Keys, Live, Lives, Sequencer};
 pub use workspace::{Memo, Rehearsal, Rehearsals, Workspace};

@@ -41,8 +41,8 @@ fn main() -> Result<()> {
     println!("{} MB of changes", stream.len() / 1_000_000);
 
     let still = ours.still(dir)?.finish()?;
-    let (original, mut draft) = timed("fork", || {
-        let mut draft = Database::fork(still, dir)?;
+    let (original, mut draft) = timed("shadow", || {
+        let mut draft = Database::shadow(still, dir)?;
         draft.make_room_to_merge().and_then(|()| draft.freeze())
     })?;
     let mut judge = Judge::new(&original)?;

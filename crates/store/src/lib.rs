@@ -17,9 +17,9 @@
 //! The comments use these words:
 //!
 //! - A *still* is a read-only, copy-on-write snapshot of the file's pages.
-//! - A *fork* is a still that can be written to, and later published as one commit.
+//! - A *shadow* is a still that can be written to, and later published as one commit.
 //! - A *workspace* is a private, writable view in which a client's statements run.
-//! - A *seal*, in this crate, is the checksum of a whole commit. It is not the protocol's seal.
+//! - An *imprint* is the checksum of a whole commit, kept in the file's first page.
 //!
 //! Never open and close the file with `std::fs` in the same process: closing any descriptor drops
 //! all of SQLite's locks on it.
@@ -34,19 +34,19 @@ pub use meshrow_file::{
     Admission, Alarm, Arrived, Blanked, Companions, DirectInstall, Durability, Error, Exposure,
     Lease, MAX_ROW_BYTES, PageScan, PageSnapshot, Pages, Publication, ReadKind, Rescued, Result,
     ShownPages, StagedFile, Usage, WriteBehind, allow_restart, check_structure, check_trees,
-    consolidate, disconnect_orphans, disconnect_readers, fork, has_lost_name, has_restarted,
-    is_hidden, keep_temporary_files_in, open_to_read, open_to_salvage, prepare_restart, read_meta,
-    repair, replace_spare_pages, rescue, unknown_time, unseal,
+    consolidate, disconnect_orphans, disconnect_readers, has_lost_name, has_restarted, is_hidden,
+    keep_temporary_files_in, open_to_read, open_to_salvage, prepare_restart, read_meta,
+    remove_imprint, repair, replace_spare_pages, rescue, shadow, unknown_time,
 };
-use meshrow_file::{durable, file, forks, integrity, pager};
+use meshrow_file::{durable, file, integrity, pager, shadows};
 pub use meshrow_sql::{
     Amended, Borrower, CHECK_ONLY, Caller, ChangedKeys, Collected, Column, Commit, Connected,
-    Decision, Describer, Description, Evaluation, Evaluators, Feed, Follower, Forker, Forwarded,
-    Grants, Input, KeyedTable, Keys, Limits, Line, Live, Lives, Local, MAX_FORWARDED_BYTES,
+    Decision, Describer, Description, Evaluation, Evaluators, Feed, Follower, Forwarded, Grants,
+    Input, KeyedTable, Keys, Limits, Line, Live, Lives, Local, MAX_FORWARDED_BYTES,
     MAX_STATEMENT_BYTES, MEMBERS_TABLE, MemberRow, Memo, Moment, OldRow, OldRows, Passing, Pin,
     Readers, Record, Rehearsal, Rehearsals, Request, Rivals, Role, Routing, RowSink,
-    SCHEMA_CHANGED, Schema, Script, Seen, Sequencer, SlowWrite, Statements, Step, Tables,
-    Workspace, check_leases, judge_leases_by, members, only_the_leader_writes, pin_members,
+    SCHEMA_CHANGED, Schema, Script, Seen, Sequencer, ShadowMaker, SlowWrite, Statements, Step,
+    Tables, Workspace, check_leases, judge_leases_by, members, only_the_leader_writes, pin_members,
     refused, set_members, timed_out,
 };
 use meshrow_sql::{read, sql, workspace};

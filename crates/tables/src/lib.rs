@@ -17,7 +17,7 @@ pub use changes::{
     for_each_readable, for_each_remembered, write_changes,
 };
 use meshrow_budget::{Spool, budget};
-use meshrow_file::{Error, PageSnapshot, Result, durable, error, file, forks, integrity, pager};
+use meshrow_file::{Error, PageSnapshot, Result, durable, error, file, integrity, pager, shadows};
 pub use rows::cells::{bound, owned};
 pub use rows::digest::digest;
 pub use rows::direct::{rows_through_sql, set_direct_apply};

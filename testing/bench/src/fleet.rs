@@ -196,7 +196,7 @@ impl Fleet {
 
     /// Writes a last mark on every node and waits until all hold all of them. Each origin's writes
     /// apply in order, so the nodes then hold what was acknowledged before.
-    pub async fn fence(&self, deadline: Instant) -> Result<()> {
+    pub async fn settle(&self, deadline: Instant) -> Result<()> {
         let marks = self.mark_all(&self.all()).await?;
         self.until_all(&marks.query, &[marks.count], deadline).await
     }

@@ -237,7 +237,7 @@ async fn wait_for_rows(fleet: &Fleet, data: &dyn Workload, options: &Options) ->
     let patience = options.settle + data.rows() as f64 / SLOWEST_ROWS_PER_SEC;
     let deadline = Instant::now() + Duration::from_secs_f64(patience);
     let spread = async {
-        fleet.fence(deadline).await?;
+        fleet.settle(deadline).await?;
         fleet.until_all(&count_rows(data), &expected_counts(data), deadline).await
     };
     spread.await.context("the data did not reach every node")

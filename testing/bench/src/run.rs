@@ -145,7 +145,7 @@ async fn workload(
     let deadline = settle_deadline(&run.options);
     let settled = check::settled(match history.absent {
         Some(node) => Err(anyhow!("{} did not come back", run.fleet.name(node))),
-        None => run.fleet.fence(deadline).await,
+        None => run.fleet.settle(deadline).await,
     });
     // Counted up to here, a node that fell behind is still charged for all of its work.
     history.usage.push(usage::sample(&run.fleet).await);

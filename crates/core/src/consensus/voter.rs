@@ -233,8 +233,8 @@ impl Voter {
                 self.trust = if undecided { Trust::All } else { Trust::Slot(slot) };
                 return;
             }
-            let fence = out.ballot_above(quorum_round.highest_promise());
-            quorum_round = out.quorum_round(now, slot, fence, None, others.clone());
+            let higher = out.ballot_above(quorum_round.highest_promise());
+            quorum_round = out.quorum_round(now, slot, higher, None, others.clone());
         }
         out.ask(now, &mut quorum_round);
         self.recovery = Some(quorum_round);

@@ -1,4 +1,4 @@
-//! Lets small transactions overtake a peer's large one, while that is applied to a fork of the
+//! Lets small transactions overtake a peer's large one, while that is applied to a shadow of the
 //! tables.
 //!
 //! Row changes commute, so the result is as if the large one had arrived later. Two kinds of
@@ -25,7 +25,7 @@ use crate::txn::Txn;
 /// A copy costs more in all. It is worth that only if another origin has written this lately.
 const LATELY: Duration = Duration::from_secs(1);
 /// ...or if the effects have this size, so that the first write to come would wait too long.
-const HUGE_BYTES: Threshold<usize> = Path::Forks.at(4 * super::LARGE_BYTES, 64);
+const HUGE_BYTES: Threshold<usize> = Path::Shadows.at(4 * super::LARGE_BYTES, 64);
 
 #[derive(Default)]
 pub(super) struct Large {

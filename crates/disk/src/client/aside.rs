@@ -52,7 +52,7 @@ pub fn is_too_large(request: &Request) -> bool {
         || size > TURN_BYTES.0 && request.sql().any(|sql| sql.len() > TURN_BYTES.0)
 }
 
-/// A large write also has a fork that holds it.
+/// A large write also has a shadow that holds it.
 type Outcome = meshrow_store::Result<(Local, Option<Undated>)>;
 
 pub struct Aside {
@@ -72,7 +72,7 @@ struct State {
     passing: Arc<Passing>,
     /// Neither passers nor a wait for a compaction may make it time out, so each run has the whole time.
     deadline: Mutex<Option<Instant>>,
-    is_forked: Arc<AtomicBool>,
+    has_shadow: Arc<AtomicBool>,
     /// With the CPU time that it took.
     outcome: Mutex<Option<(Outcome, Duration)>>,
     /// Present if that is an undo's.
@@ -110,7 +110,7 @@ impl Aside {
         let shared = link.shared.clone();
         let own = Own::new(link, replica.log.reader().clone(), cancel.clone());
         let state =
-            Arc::new(State { cancel, is_forked: own.has_begun.clone(), ..State::default() });
+            Arc::new(State { cancel, has_shadow: own.has_begun.clone(), ..State::default() });
         let aside = Self { state, causes, second };
         replica.db.heed(aside.state.passing.clone());
         let state = aside.state.clone();
@@ -156,10 +156,10 @@ impl Aside {
     }
 
     pub fn is_over(&self) -> bool {
-        let State { cancel, deadline, is_forked, outcome, .. } = &*self.state;
+        let State { cancel, deadline, has_shadow, outcome, .. } = &*self.state;
         outcome.lock().is_some()
             || cancel.load(Relaxed)
-            || deadline.lock().is_some_and(|it| Instant::now() > it) && !is_forked.load(Relaxed)
+            || deadline.lock().is_some_and(|it| Instant::now() > it) && !has_shadow.load(Relaxed)
     }
 
     pub fn is_second(&self) -> bool {
@@ -192,7 +192,7 @@ impl Aside {
 }
 
 impl State {
-    /// A second has no fork.
+    /// A second has no shadow.
     fn run(
         &self,
         shared: &Shared,
@@ -200,7 +200,7 @@ impl State {
         run_time: Duration,
         own: Option<Own>,
     ) -> Outcome {
-        let _for_fork = own.as_ref().map(|_| (shared.rearranging.read(), shared.trimming.read()));
+        let _for_shadow = own.as_ref().map(|_| (shared.rearranging.read(), shared.trimming.read()));
         let renew = || *self.deadline.lock() = Some(Instant::now() + run_time);
         renew();
         let open = || {
@@ -216,8 +216,8 @@ impl State {
             return Ok((SlowWrite { limits, ..write }.run()?, None));
         };
         let mut local = write.run_with(&mut own)?;
-        let forked = own.finish(&mut local);
-        Ok((local, forked))
+        let shadowed = own.finish(&mut local);
+        Ok((local, shadowed))
     }
 }
 

@@ -11,7 +11,7 @@ use meshrow_schema::Change;
 use meshrow_store::Error::{Client, Unappliable};
 use meshrow_store::{Limits, Local, Request, View};
 
-use crate::client::fence::Fence;
+use crate::client::barricade::Barricade;
 use crate::client::view;
 use crate::threads::shared::Shared;
 use crate::writer::Writer;
@@ -24,7 +24,7 @@ pub struct Draft {
     /// `None` if they change no row.
     pub rows: Option<MigrationRows>,
     /// Keep it until the vote is over, so that the results stay true.
-    pub fence: Fence,
+    pub barricade: Barricade,
 }
 
 /// Runs the change and then the request on a private view of the latest commit.
@@ -36,7 +36,7 @@ pub fn draft(
 ) -> Result<Draft, ApiError> {
     let limits = shared.options.limits;
     let limits = Limits { run_time: limits.run_time.min(run_time), ..limits };
-    let (fence, source) = (Fence::raise(shared)?, shared.source_of(request));
+    let (barricade, source) = (Barricade::raise(shared)?, shared.source_of(request));
     let mut local = view::open(shared)?.run_after(change, request, &limits)?;
     let room = change.room().unwrap_or(0).min(MAX_MIGRATION_ROWS_BYTES);
     if local.rows.len() > room {
@@ -48,17 +48,17 @@ pub fn draft(
         );
         return Err(ApiError::new(Code::TooLarge, error));
     }
-    fence.note_drafted();
+    barricade.note_drafted();
     let results = std::mem::take(&mut local.results);
     if local.rows.is_empty() {
-        return Ok(Draft { results, rows: None, fence });
+        return Ok(Draft { results, rows: None, barricade });
     }
     let before = local.before.take();
     let rows = shared.ask(StampMigration(local))??;
     let entry =
         Entry { stamp: rows.stamp, previous: 0, source, rows: rows.effects.clone(), before };
     shared.history.note_drafted(entry);
-    Ok(Draft { results, rows: Some(rows).filter(|rows| !rows.effects.is_empty()), fence })
+    Ok(Draft { results, rows: Some(rows).filter(|rows| !rows.effects.is_empty()), barricade })
 }
 
 /// Gives the effects a stamp, and says what they knew. The outer error is the disk's.

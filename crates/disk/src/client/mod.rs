@@ -1,8 +1,8 @@
 //! What clients' writes and reads need besides the writer: their order, replies and tokens.
 
 pub(crate) mod aside;
+pub(crate) mod barricade;
 pub(crate) mod blind;
-pub(crate) mod fence;
 pub(crate) mod migration;
 pub(crate) mod replies;
 pub(crate) mod shown;

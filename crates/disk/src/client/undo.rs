@@ -1,7 +1,7 @@
 //! The writer's part in an undo.
 //!
 //! An undo brings ready effects, and not statements. It takes the place of the node's slow write while
-//! it stages them, so that a large one is merged on a fork while small writes go on.
+//! it stages them, so that a large one is merged on a shadow while small writes go on.
 
 use std::path::Path;
 use std::sync::{Arc, mpsc};
@@ -15,7 +15,7 @@ use meshrow_history::{Source, unreadable};
 use meshrow_log::Position;
 use meshrow_model::{ApiError, Code};
 use meshrow_schema::Catalog;
-use meshrow_store::{Amended, Forker, Local};
+use meshrow_store::{Amended, Local, ShadowMaker};
 use parking_lot::RwLockReadGuard;
 use tokio::sync::oneshot;
 
@@ -124,7 +124,7 @@ impl<'a> UndoWriter<'a> {
         };
         staged.own.approach();
         // To make another at the commit would keep the node's writes waiting.
-        let is_lost = staged.own.has_lost_fork();
+        let is_lost = staged.own.has_lost_shadow();
         (!is_lost).then_some(()).ok_or(Stop::Again("its copy of the file kept being lost"))
     }
 
@@ -160,8 +160,8 @@ impl<'a> UndoWriter<'a> {
             self.staged.take().expect("an undo is staged before its commit");
         let dir = Arc::<Path>::from(self.shared.scratch());
         effects.finish(&mut local, &dir).map_err(ApiError::from)?;
-        let forked = own.finish(&mut local);
-        loan.finish((local, forked), commit);
+        let shadowed = own.finish(&mut local);
+        loan.finish((local, shadowed), commit);
         self.shared.wake.notify_one();
         let lost = "the writer failed during the undo, which may or may not take effect";
         match answer.await.unwrap_or_else(|_| Err(ApiError::new(Code::UnknownOutcome, lost))) {

@@ -43,7 +43,7 @@ impl Run {
             if offset == 0 {
                 // Without a write-ahead log, reading a backup leaves no files beside it.
                 bytes[JOURNAL_MODE].fill(1);
-                // A fork counts from 1, which `import` would take for a fresh copy that has no checksum.
+                // A shadow counts from 1, which `import` would take for a fresh copy that has no checksum.
                 let mut first = vec![0; pages.page_bytes() as usize];
                 pages.read(0, &mut first)?;
                 CHANGE_COUNTS
@@ -53,7 +53,7 @@ impl Run {
             hash.update(&bytes);
             file.write_all(&bytes)?;
         }
-        meshrow_store::check_trees(&meshrow_store::fork(pages, &scratch)?)?;
+        meshrow_store::check_trees(&meshrow_store::shadow(pages, &scratch)?)?;
         file.write_all(trailer(&hash).as_flattened())?;
         file.rewind()?;
         Ok(file)

@@ -39,7 +39,7 @@
 //!   the node held each stranded origin, and table `carried` the spans that each stranded replay
 //!   named, under a stamp of 0 if the log had lost it. 0.5.0 noted its replays in table `replays`.
 //!
-//! A backup is the pages of a `data.db` with no seal, marked as having no WAL. Then come the 16
+//! A backup is the pages of a `data.db` with no imprint, marked as having no WAL. Then come the 16
 //! bytes `Meshrow backup\n\0`, and the XXH3-128 of the pages, little-endian. Backups of formats 2
 //! and 3 have neither.
 
@@ -74,7 +74,7 @@ const SCRATCH_FOLDER: &str = ".meshrow-";
 pub(crate) const LOG: &str = "log";
 pub(crate) const SPARE_LOG: &str = "log.spare";
 /// In the order in which they are moved. The SQLite file goes after its WAL, which is thus never
-/// left beside another one, and before its fence.
+/// left beside another one, and before its lockout.
 pub(crate) const DB_FILES: [&str; 5] =
     ["data.db-patches", "data.db-checksums", "data.db-wal", DB, "data.db-journal"];
 

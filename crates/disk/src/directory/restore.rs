@@ -154,7 +154,7 @@ impl Directory {
 
         let last = set_aside::folders(self)?.pop();
         let log = last.filter(|it| continues(&it.join(LOG), &bookmarks)).map(|it| relative(&it));
-        // This seals it, so that no change goes unnoticed before the node starts.
+        // This imprints it, so that no change goes unnoticed before the node starts.
         let mut db = Database::open(&staged)?;
         if log.is_none() {
             // They may be another node's. This directory's own come back from what it set aside.

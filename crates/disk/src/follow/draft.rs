@@ -59,7 +59,7 @@ impl Draft {
     ) -> Result<Self, crate::Error> {
         let folder = crate::directory::folder_in(&scratch)?;
         let mut empty = Database::open(&folder.path().join("blank.db"))?;
-        let db = Database::fork(empty.still(&scratch)?.finish()?, &scratch)?;
+        let db = Database::shadow(empty.still(&scratch)?.finish()?, &scratch)?;
         Ok(Self {
             db,
             base,

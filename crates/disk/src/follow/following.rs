@@ -176,7 +176,7 @@ impl Following {
             None if !scope.includes(&base.2) => Draft::blank(scratch, base, scope.clone()),
             None => {
                 let pages = self.0.with_replica(|it| Ok(it.db.still(&scratch)?))?.finish()?;
-                Ok(Draft::new(Database::fork(pages, &scratch)?, base, scope.clone()))
+                Ok(Draft::new(Database::shadow(pages, &scratch)?, base, scope.clone()))
             }
         }
     }

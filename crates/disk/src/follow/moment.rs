@@ -38,7 +38,7 @@ impl Moment {
         (place, outline, scope): (Place, FleetState, Scope),
         interest: Arc<()>,
     ) -> Result<Self, Error> {
-        let conn = meshrow_store::fork(pages.clone(), &scratch)?;
+        let conn = meshrow_store::shadow(pages.clone(), &scratch)?;
         let schema = Schema::new(Catalog::load(&conn).map_err(meshrow_store::Error::from)?);
         let (idle, answers) =
             (Mutex::new(vec![conn]), Answers::new(budget::memory() / ANSWERS_PART));
@@ -90,7 +90,7 @@ impl Moment {
     ) -> Result<T, E> {
         let idle = self.idle.lock().pop();
         let conn =
-            idle.map_or_else(|| meshrow_store::fork(self.pages.clone(), &self.scratch), Ok)?;
+            idle.map_or_else(|| meshrow_store::shadow(self.pages.clone(), &self.scratch), Ok)?;
         let outcome = read(&conn);
         self.idle.lock().push(conn);
         outcome

@@ -199,7 +199,7 @@ impl Replica {
 
     /// Leaves no byte of any earlier commit in the log or the WAL.
     pub fn forget_the_past(&mut self) -> Result<(), Error> {
-        let end = self.log.seal()?;
+        let end = self.log.close_segment()?;
         self.save()?;
         self.db.make_durable()?;
         self.log.trim(end)?;

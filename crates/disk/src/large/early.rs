@@ -1,4 +1,4 @@
-//! A fork on which a transaction's work is done before that transaction exists.
+//! A shadow on which a transaction's work is done before that transaction exists.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -16,24 +16,24 @@ use crate::Error;
 use crate::writer::Writer;
 use crate::writer::command::WeighChange;
 
-/// The log keeps all that the fork must follow, for as long as this lives.
+/// The log keeps all that the shadow must follow, for as long as this lives.
 pub struct Early {
     /// The run that it was made in.
     origin: OriginId,
     done: Receiver<(Staged, Unlogged)>,
-    fork: Option<(Staged, Unlogged)>,
+    shadow: Option<(Staged, Unlogged)>,
     _wanted: Sender<()>,
 }
 
 impl Early {
-    /// Does `work` on a thread of its own. That gives the fork, unless it finds that none is wanted.
+    /// Does `work` on a thread of its own. That gives the shadow, unless it finds that none is wanted.
     pub(super) fn start(
         link: Link,
         work: impl FnOnce(&Link) -> Result<Option<Staged>, Error> + Send + 'static,
     ) -> Self {
         let ((finish, done), (_wanted, dropped)) = (mpsc::channel(), mpsc::channel());
         let origin = link.origin;
-        // Without a thread there is no fork.
+        // Without a thread there is no shadow.
         let _ = link.spawn(move |link| {
             let _no_trimming = link.shared.trimming.read();
             let began = Unlogged::so_far(&link.shared);
@@ -44,23 +44,23 @@ impl Early {
                 let _ = dropped.recv();
             }
         });
-        Self { origin, done, fork: None, _wanted }
+        Self { origin, done, shadow: None, _wanted }
     }
 
     fn wait(&mut self) {
-        self.fork = self.fork.take().or_else(|| self.done.recv().ok());
+        self.shadow = self.shadow.take().or_else(|| self.done.recv().ok());
     }
 
-    /// Waits for the fork, and gives it unless it has missed a change. The caller must keep the log from now on.
+    /// Waits for the shadow, and gives it unless it has missed a change. The caller must keep the log from now on.
     pub(super) fn finish(mut self, link: &Link) -> Option<(Staged, Unlogged)> {
         self.wait();
-        self.fork.filter(|(_, began)| {
+        self.shadow.filter(|(_, began)| {
             self.origin == link.origin && *began == Unlogged::so_far(&link.shared)
         })
     }
 }
 
-/// A heavy schema change of this node's, made on a fork before the vote. The node's writes wait from the vote until
+/// A heavy schema change of this node's, made on a shadow before the vote. The node's writes wait from the vote until
 /// the change shows, so little may be left to do by then.
 pub struct EarlyChange {
     change: Vec<u8>,
@@ -73,7 +73,7 @@ impl EarlyChange {
         let copy = change.clone();
         (link.ask(WeighChange(change.clone())).ok()? && has_room(&link.shared, 0)).then_some(())?;
         let mut early = Early::start(link.clone(), move |link| {
-            let mut staged = link.fork()?;
+            let mut staged = link.shadow()?;
             staged.db.begin()?;
             let is_next = staged.db.apply_schema(&copy)?;
             staged.db.commit()?;
@@ -85,7 +85,7 @@ impl EarlyChange {
         Some(made)
     }
 
-    /// The fork, if this node has one for the transaction's decree.
+    /// The shadow, if this node has one for the transaction's decree.
     pub(super) fn take(link: &Link, txn: &Txn) -> Result<Option<Applied>, Error> {
         let Some(Control::Decree { decree, .. }) = txn.control() else { return Ok(None) };
         let Some((change, rows)) = decree.schema_change() else { return Ok(None) };

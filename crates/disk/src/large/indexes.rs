@@ -58,10 +58,10 @@ pub(crate) fn end_build(
     Ok(())
 }
 
-/// Says `false` if its fork has missed a change, so that it must begin again.
+/// Says `false` if its shadow has missed a change, so that it must begin again.
 fn build(link: &Link) -> Result<bool, Error> {
     let _no_trimming = link.shared.trimming.read();
-    let (began, mut staged) = (Unlogged::so_far(&link.shared), link.fork()?);
+    let (began, mut staged) = (Unlogged::so_far(&link.shared), link.shadow()?);
     staged.db.build_indexes()?;
     let _alone = link.shared.rearranging.write();
     let ready = staged.approach(link, Durability::Repeatable, || true)?;

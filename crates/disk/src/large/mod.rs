@@ -1,7 +1,7 @@
-//! Large work: done on a fork of the file while the writer goes on, and then shown in one short step.
+//! Large work: done on a shadow of the file while the writer goes on, and then shown in one short step.
 //!
-//! 1. A thread [forks](Link::fork) the file, or stages another, and does the work there.
-//! 2. It lets the fork follow the log, and writes its pages ahead, until both are [level](Staged::approach).
+//! 1. A thread [shadows](Link::shadow) the file, or stages another, and does the work there.
+//! 2. It lets the shadow follow the log, and writes its pages ahead, until both are [level](Staged::approach).
 //! 3. The writer [shows](Ready::show) it.
 
 pub mod early;
@@ -56,16 +56,16 @@ impl Link {
     }
 
     /// The file as it is now. The log must keep all that it gets from here on.
-    fn fork(&self) -> Result<Staged, Error> {
+    fn shadow(&self) -> Result<Staged, Error> {
         let Moment { pages, fleet_state, position } = Moment::through(self)?;
-        let db = Database::fork(pages, &self.shared.scratch())?;
+        let db = Database::shadow(pages, &self.shared.scratch())?;
         Ok(Staged { db, _file: None, donor: fleet_state, position })
     }
 }
 
 impl Writer<'_> {
-    /// Shows a fork that has the same rows as the live file. The outer error is that file's, and the
-    /// inner only the fork's.
+    /// Shows a shadow that has the same rows as the live file. The outer error is that file's, and the
+    /// inner only the shadow's.
     pub(crate) fn rearrange(
         &mut self,
         mut ready: Ready,
@@ -81,7 +81,7 @@ impl Writer<'_> {
     }
 }
 
-/// Counts the changes to the file that its log does not have, and that a fork therefore misses.
+/// Counts the changes to the file that its log does not have, and that a shadow therefore misses.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Unlogged {
     /// Those that brought rows from a peer's file.

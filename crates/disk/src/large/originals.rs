@@ -1,6 +1,6 @@
-//! Gives rows of a fork back the state that they have in the live file.
+//! Gives rows of a shadow back the state that they have in the live file.
 //!
-//! The fork then follows the log from its own position, so such a row meets writes that it has had already. Those
+//! The shadow then follows the log from its own position, so such a row meets writes that it has had already. Those
 //! that lost must lose again. So the live file may forget no version or tombstone that it still needed at that position.
 
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use crate::writer::Writer;
 use crate::writer::command::{Ask, LiftPruningLimit, LimitPruning, ReadOriginals};
 
 /// The writer looks up this many rows at a time.
-const LOT_ROWS: Threshold<usize> = Path::Forks.at(1000, 2);
+const LOT_ROWS: Threshold<usize> = Path::Shadows.at(1000, 2);
 
 /// It holds back the node's pruning until it is dropped.
 pub(super) struct Originals {
@@ -25,21 +25,21 @@ pub(super) struct Originals {
 }
 
 impl Originals {
-    /// Call it before the fork is made.
+    /// Call it before the shadow is made.
     pub fn keep(link: &Link) -> Result<Self, Error> {
         let limit = link.ask(LimitPruning)?;
         Ok(Self { link: link.clone(), limit })
     }
 
-    /// Does it for the rows with these keys, in the fork's open batch.
+    /// Does it for the rows with these keys, in the shadow's open batch.
     pub fn restore(
         &self,
-        fork: &mut Database,
+        shadow: &mut Database,
         keys: &[(TableId, Vec<Value>)],
     ) -> Result<(), Error> {
         for lot in keys.chunks(LOT_ROWS.get()).map(<[_]>::to_vec) {
             let originals = self.link.ask(ReadOriginals(lot))?;
-            originals?.into_iter().try_for_each(|original| fork.restore(original))?;
+            originals?.into_iter().try_for_each(|original| shadow.restore(original))?;
         }
         Ok(())
     }

@@ -22,10 +22,10 @@ use crate::writer::Writer;
 use crate::writer::command::TakePrepared;
 use crate::writer::replica::{Replica, carry_out};
 
-/// How often it starts again because of a change that its fork has missed.
+/// How often it starts again because of a change that its shadow has missed.
 const TRIES: usize = 3;
 
-/// A fork that holds the live file's transactions and one more.
+/// A shadow that holds the live file's transactions and one more.
 pub struct Prepared {
     pub ready: Ready,
     pub news: Commit,
@@ -56,15 +56,15 @@ pub fn are_many(rows: &[u8]) -> bool {
             && (0..LARGE.get().0).all(|_| matches!(effects.read(), Ok(Some(_))))
 }
 
-/// At the worst each page is set aside, changed in the fork, and then written to the WAL. Of a very
-/// large file that seldom comes near all, and a fork that does run out of room only fails.
+/// At the worst each page is set aside, changed in the shadow, and then written to the WAL. Of a very
+/// large file that seldom comes near all, and a shadow that does run out of room only fails.
 pub fn has_room(shared: &Shared, effect_bytes: usize) -> bool {
     let free = free_disk(&shared.scratch()).min(free_disk(&shared.db_path));
     let touched = shared.stats.lock().db_bytes.min((1 << 30) + 16 * effect_bytes as u64);
     free / 4 >= touched + 4 * effect_bytes as u64
 }
 
-/// Begins to apply it to a fork, and says whether it did. The outcome then becomes
+/// Begins to apply it to a shadow, and says whether it did. The outcome then becomes
 /// [`Replica::prepared`], and the schedule is told.
 pub fn start(link: Link, txn: Txn) -> bool {
     let has_room = has_room(&link.shared, txn.rows().len());
@@ -82,7 +82,7 @@ pub(crate) fn take_prepared(writer: &mut Writer, prepared: Option<Prepared>) -> 
     Ok(())
 }
 
-/// A fork that has the transaction, and has yet to follow the log.
+/// A shadow that has the transaction, and has yet to follow the log.
 pub(super) struct Applied {
     pub staged: Staged,
     pub news: Commit,
@@ -96,7 +96,7 @@ fn apply(link: &Link, txn: &Txn) -> Result<Applied, Error> {
         link.shared.stats.lock().begun_early += 1;
         return Ok(applied);
     }
-    let (began, mut staged) = (Unlogged::so_far(&link.shared), link.fork()?);
+    let (began, mut staged) = (Unlogged::so_far(&link.shared), link.shadow()?);
     staged.db.begin()?;
     let row_count = carry_out(&mut staged.db, &staged.donor, txn)?;
     let news = staged.db.news();
@@ -111,7 +111,7 @@ fn prepare(link: &Link, txn: &Txn) -> Result<Prepared, Error> {
     for _ in 0..TRIES {
         let since = Instant::now();
         let Applied { staged, news, row_count, began } = apply(link, txn)?;
-        tracing::debug!("forked, and merged {row_count} rows, in {:.1?}", since.elapsed());
+        tracing::debug!("made a shadow, and merged {row_count} rows, in {:.1?}", since.elapsed());
         let mut event = Some(Event::Prepared(txn.id()));
         let is_due = || {
             event.take().into_iter().for_each(|event| link.shared.emit(link.origin, event));

@@ -1,4 +1,4 @@
-//! Peers' [previews](meshrow_core::preview): keeping them, and merging one on a fork until its transaction comes.
+//! Peers' [previews](meshrow_core::preview): keeping them, and merging one on a shadow until its transaction comes.
 
 use std::io::{self, Read, Write};
 use std::sync::{Arc, OnceLock};
@@ -20,7 +20,7 @@ use crate::Error;
 use crate::writer::command::Look;
 use crate::writer::queue;
 
-/// How long a fork waits for all that the preview's origin held, and how often it looks.
+/// How long a shadow waits for all that the preview's origin held, and how often it looks.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(10));
 /// A spool takes long bytes in parts of this size.
 pub(super) const PART_BYTES: usize = 1 << 20;
@@ -36,7 +36,7 @@ pub struct Merged {
     preview: Txn,
     /// Present once its transaction has been rebuilt.
     subject: Option<TxnId>,
-    /// Once the fork is made: the latest time in it, its schema, and what sets its rows right.
+    /// Once the shadow is made: the latest time in it, its schema, and what sets its rows right.
     base: Arc<OnceLock<(Micros, Arc<Catalog>, Originals)>>,
     early: Early,
     since: Instant,
@@ -147,19 +147,19 @@ impl Merged {
             if !has_all() {
                 return Ok(None);
             }
-            let (originals, mut staged) = (Originals::keep(link)?, link.fork()?);
+            let (originals, mut staged) = (Originals::keep(link)?, link.shadow()?);
             let Some(base) = wanted.upgrade() else { return Ok(None) };
             base.get_or_init(|| (staged.donor.clock(), staged.db.catalog().clone(), originals));
             link.shared.stats.lock().previews += 1;
             staged.db.merge_preview(txn.id().origin, txn.rows())?;
-            tracing::debug!("forked, and merged a preview of {} bytes", txn.rows().len());
+            tracing::debug!("made a shadow, and merged a preview of {} bytes", txn.rows().len());
             // A row that the transaction lacks may be the cause.
             Ok(Some(staged).filter(|it| it.db.uncomputable().is_empty()))
         });
         Self { preview, subject: None, base, early, since: Instant::now() }
     }
 
-    /// A fork that has the transaction, if its preview has done most of the work.
+    /// A shadow that has the transaction, if its preview has done most of the work.
     pub(super) fn take(link: &Link, txn: &Txn) -> Result<Option<Applied>, Error> {
         let is_its = |it: &mut Self| {
             it.preview.id().origin == txn.id().origin
@@ -168,7 +168,7 @@ impl Merged {
         };
         let merged = link.shared.merged.lock().take_if(is_its);
         let Some(Self { preview, base, early, .. }) = merged else { return Ok(None) };
-        // The preview has beaten all that the fork had, and the transaction must do so too.
+        // The preview has beaten all that the shadow had, and the transaction must do so too.
         let (stamp, catalog) = (txn.stamp(), link.ask(Look)?.catalog);
         let base = base.get().filter(|base| base.0 < stamp.time && base.1 == catalog);
         let Some((_, _, originals)) = base else { return Ok(None) };
@@ -180,7 +180,7 @@ impl Merged {
         staged.db.begin()?;
         originals.restore(&mut staged.db, &amendments.keys())?;
         staged.db.commit()?;
-        // Its real effects may depend on more than the fork had.
+        // Its real effects may depend on more than the shadow had.
         staged.follow(&link.log()?)?;
         staged.db.begin()?;
         staged.db.apply_rows(stamp, &amendments.effects)?;

@@ -34,7 +34,7 @@ const HELD_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Staged {
     pub db: Database,
-    /// A fork of the live file has none.
+    /// A shadow of the live file has none.
     pub _file: Option<StagedFile>,
     pub donor: FleetState,
     /// It holds the donor's transactions and this node's log up to here.
@@ -68,7 +68,7 @@ impl Staged {
         is_due: impl FnMut() -> bool,
     ) -> Result<Ready, Error> {
         let Glance { log, pruned, .. } = link.ask(Look)?;
-        let (mut staged, began) = (Self { db: self.db.into_fork()?, ..self }, Instant::now());
+        let (mut staged, began) = (Self { db: self.db.into_shadow()?, ..self }, Instant::now());
         for _ in 0..MAX_ROUNDS {
             if !staged.is_level(&log) {
                 staged.follow(&log)?;
@@ -88,7 +88,7 @@ impl Staged {
 
     /// For a node that keeps nothing of its own.
     pub fn without_log(self, link: &Link) -> Result<Ready, Error> {
-        let staged = Self { db: self.db.into_fork()?, ..self };
+        let staged = Self { db: self.db.into_shadow()?, ..self };
         staged.take_turn(link, None, Durability::Synced)
     }
 
@@ -184,15 +184,15 @@ impl Ready {
         self.write_ahead()
     }
 
-    /// The same for a fork of the live file, which has made so many schema `changes` that the log lacks.
-    /// It fails if the fork turns out to have another schema, or to have lost a row.
+    /// The same for a shadow of the live file, which has made so many schema `changes` that the log lacks.
+    /// It fails if the shadow turns out to have another schema, or to have lost a row.
     pub fn rejoin(&mut self, live: &Replica, changes: u64) -> Result<(), Error> {
         self.follow_to_end(live)?;
-        let fork = &self.staged.db;
-        if fork.catalog().version != live.db.catalog().version + changes {
+        let shadow = &self.staged.db;
+        if shadow.catalog().version != live.db.catalog().version + changes {
             return Err(Error::Storage("the copy has missed a schema change".into()));
         }
-        match fork.missing_rows() {
+        match shadow.missing_rows() {
             0 => Ok(()),
             count => {
                 Err(Error::Storage(format!("the copy lacks {count} rows that it should have")))
@@ -252,7 +252,7 @@ pub struct Patience {
     looks: bool,
 }
 
-/// Gives the fork back, with no publication if it must be asked for again.
+/// Gives the shadow back, with no publication if it must be asked for again.
 pub(crate) fn begin(
     writer: &mut Writer,
     staged: Staged,

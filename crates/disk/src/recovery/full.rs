@@ -99,7 +99,7 @@ fn trim_log(dir: &Directory, shared: &Shared) -> Result<bool, Error> {
     let start = log.reader().start();
     log.trim(saved.position)?;
     if saved.position == log.end() && log.end() - log.reader().start() > LEAST_FREE / 16 {
-        let end = log.seal()?;
+        let end = log.close_segment()?;
         log.trim(end)?;
     }
     Ok(log.reader().start() > start)

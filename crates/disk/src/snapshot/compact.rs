@@ -60,7 +60,7 @@ impl Run {
         let Moment { pages, fleet_state, position } = Moment::take(self)?;
         let file = StagedFile::create(&scratch)?;
         file.expect_pages_of(pages.page_bytes() as usize);
-        let mut original = meshrow_store::fork(pages, &scratch)?;
+        let mut original = meshrow_store::shadow(pages, &scratch)?;
         pack(&mut original, &scratch, file.path())?;
         // Its pages go through the WAL and the page journal.
         let needed = 2 * file.path().metadata()?.len();
@@ -92,7 +92,7 @@ impl Run {
 fn pack(from: &mut Connection, scratch: &Path, to: &Path) -> Result<(), Error> {
     let (dir, least) = (scratch.to_owned(), free_disk(scratch) / 2);
     from.progress_handler(STEPS, Some(move || free_disk(&dir) < least))?;
-    // The fork's own file layer would keep the copy to itself. This one notes its checksums.
+    // The shadow's own file layer would keep the copy to itself. This one notes its checksums.
     let escaped: String = to.as_os_str().as_bytes().iter().map(|it| format!("%{it:02x}")).collect();
     let packed = from.execute("VACUUM INTO ?", [format!("file:{escaped}?vfs=meshrow")]);
     packed.map(drop).map_err(|error| match error.sqlite_error_code() {

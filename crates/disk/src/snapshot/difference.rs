@@ -53,7 +53,7 @@ pub fn read_out(
     Ok(out.write_all(&END_OF_CHANGES)?)
 }
 
-/// Merges the changes into a file that holds `held`, and gives a fork of it that has them. Other threads
+/// Merges the changes into a file that holds `held`, and gives a shadow of it that has them. Other threads
 /// judge them against the file as it was, while this one writes.
 pub fn merge(
     mut changes: impl Read + Send,

@@ -58,7 +58,7 @@ impl HeadStart {
         Ok(true)
     }
 
-    /// `draft` must be a fork of the staged file.
+    /// `draft` must be a shadow of the staged file.
     pub fn finish(mut self, draft: &Database) -> Result<Option<Publication>, Error> {
         if let Some(publication) = &mut self.publication {
             publication.turn_to(draft.pages()?);

@@ -1,6 +1,6 @@
 //! The files and threads for [`meshrow_core::replica::install`], which decides.
 //!
-//! The draft is a staged file, or a fork of the live one. It is [large work](crate::large), which
+//! The draft is a staged file, or a shadow of the live one. It is [large work](crate::large), which
 //! ends in one synced commit, so a crash before that commit leaves the old state.
 
 use std::io;
@@ -92,7 +92,7 @@ pub fn merge_changes(
     let Moment { pages, fleet_state, position } = Moment::take(context.run)?;
     let sequel = begin_sequel(context, &fleet_state, &manifest)?;
     // The image's first chunks come slowly, on a new connection.
-    let mut db = Database::fork(pages, &scratch)?;
+    let mut db = Database::shadow(pages, &scratch)?;
     db.make_room_to_merge()?;
     let recent = changes::read_recent(&mut image)?;
     if !manifest.fleet_state.has_format_6() {
@@ -131,7 +131,8 @@ fn merge_into_image(
     let (Moment { pages, position, .. }, donor) = (local, &image.manifest.fleet_state);
     let mut open = |ours: Option<(SchemaHistory, ChunkReader)>| {
         let Received { staged, recent } = image.wait(|| head_start.advance(context))?;
-        let mut db = Database::fork(staged.still(&context.dir.scratch())?, &context.dir.scratch())?;
+        let mut db =
+            Database::shadow(staged.still(&context.dir.scratch())?, &context.dir.scratch())?;
         if let Some((schema, changes)) = ours {
             db.follow_schema(&schema)?;
             db = difference::merge(changes, db, donor)?;

@@ -47,7 +47,7 @@ impl Plain {
         buffer.resize(db_bytes.saturating_sub(start).min(CHUNK_BYTES as u64) as usize, 0);
         self.blanked.read(start, buffer)?;
         if index == 0 {
-            // A joiner's image is of a fork, which has no write-ahead log. A node's file must have one.
+            // A joiner's image is of a shadow, which has no write-ahead log. A node's file must have one.
             buffer[JOURNAL_MODE].fill(2);
         }
         let tail = self.tail.get(start.saturating_sub(db_bytes) as usize..).unwrap_or_default();

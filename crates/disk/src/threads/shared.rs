@@ -18,7 +18,7 @@ use meshrow_store::Request;
 use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 
-use crate::client::fence::Undecided;
+use crate::client::barricade::Undecided;
 use crate::client::shown::Shown;
 use crate::directory::scratch_in;
 use crate::integrity::audit::refusals::Refusals;
@@ -73,7 +73,7 @@ pub struct Shared {
     pub stranded: Mutex<()>,
     /// Read-locked by work that needs the log to keep all that it gets.
     pub trimming: RwLock<()>,
-    /// Read-locked by large transactions, whose forks would miss a new index or a compaction.
+    /// Read-locked by large transactions, whose shadows would miss a new index or a compaction.
     pub rearranging: RwLock<()>,
     pub early_change: Mutex<Weak<EarlyChange>>,
     pub merged: Mutex<Option<Merged>>,

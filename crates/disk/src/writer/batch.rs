@@ -19,7 +19,7 @@ use meshrow_store::budget::cpu_time;
 use meshrow_store::{Database, Evaluation, Limits, Local, Request};
 
 use crate::client::aside::{self, Aside};
-use crate::client::fence;
+use crate::client::barricade;
 use crate::client::replies::{self, memory};
 use crate::client::undo::OVERTAKEN;
 use crate::large::Link;
@@ -346,12 +346,12 @@ impl<'a> Batch<'a> {
         Err(meshrow_store::Error::Unappliable(self.room.shortage(txn.encoded_len())))
     }
 
-    /// Gives the write back, unless its client has gone or withdrawn it, or it must wait for a fence.
+    /// Gives the write back, unless its client has gone or withdrawn it, or it must wait for a barricade.
     fn admit(&self, write: Write) -> Option<Write> {
         if write.reply.is_closed() {
             return None;
         }
-        let write = fence::admit(self.shared, self.replica.fleet_state.schema_number(), write)?;
+        let write = barricade::admit(self.shared, self.replica.fleet_state.schema_number(), write)?;
         write.work.is_taken().is_none_or(|it| !it.swap(true, SeqCst)).then_some(write)
     }
 
@@ -368,7 +368,7 @@ impl<'a> Batch<'a> {
         if !work.may_pass() && self.shared.queue.lock().aside.is_some() {
             return Ok(Done::Later(work));
         }
-        terms.fence.iter().for_each(|it| self.shared.queue.lock().fences.raise(it));
+        terms.barricade.iter().for_each(|it| self.shared.queue.lock().barricades.raise(it));
         let key = terms.key.as_ref();
         if let Some(key) = key
             && key.may_be_used(db)?
@@ -446,7 +446,8 @@ impl<'a> Batch<'a> {
             Work::Aside(aside) => {
                 let (again, outcome);
                 (again, (outcome, self.cost_aside)) = (aside.again(Work::Long), aside.finish());
-                let local = outcome.and_then(|(local, forked)| self.take_in(local, forked, stamp));
+                let local =
+                    outcome.and_then(|(local, shadowed)| self.take_in(local, shadowed, stamp));
                 if let (Err(meshrow_store::Error::Blocked), Some(work)) = (&local, again) {
                     return Ok(Done::Later(work));
                 }
@@ -510,10 +511,10 @@ impl<'a> Batch<'a> {
         }
         (written.txn, written.bytes) = (Some(txn.id()), txn.encoded_len());
         let note = key.map(|key| key.note(&written)).transpose()?.unwrap_or_default();
-        if let Some(fork) = self.prepared.as_mut().map(|it| &mut it.ready.staged.db) {
-            fork.begin()?;
-            replies::save(fork, &note)?;
-            fork.commit()?;
+        if let Some(shadow) = self.prepared.as_mut().map(|it| &mut it.ready.staged.db) {
+            shadow.begin()?;
+            replies::save(shadow, &note)?;
+            shadow.commit()?;
         } else {
             self.replica.save_note(&note)?;
         }
@@ -526,21 +527,21 @@ impl<'a> Batch<'a> {
     fn take_in(
         &mut self,
         mut local: Local,
-        forked: Option<Undated>,
+        shadowed: Option<Undated>,
         stamp: HlcTimestamp,
     ) -> meshrow_store::Result<Local> {
         let Replica { log, .. } = &*self.replica;
         let is_first = !self.publisher.is_busy() && log.end() == log.reader().end();
         let fits = is_first && self.room.can_log(local.rows.len());
-        let forked =
-            forked.filter(|_| fits).and_then(|it| it.level(self.shared, self.replica, stamp));
+        let shadowed =
+            shadowed.filter(|_| fits).and_then(|it| it.level(self.shared, self.replica, stamp));
         let db = &mut self.replica.db;
-        let Some(forked) = forked else {
+        let Some(shadowed) = shadowed else {
             return run_own(self.room, db, |db| db.adopt_local(local, stamp));
         };
-        db.admit_forked(&local, stamp)?;
+        db.admit_shadowed(&local, stamp)?;
         db.rollback()?;
-        (self.prepared, local.view) = (Some(forked), None);
+        (self.prepared, local.view) = (Some(shadowed), None);
         Ok(local)
     }
 

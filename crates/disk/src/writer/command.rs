@@ -105,7 +105,7 @@ commands! {
     FindOldReplays(writes: Vec<HlcTimestamp>) -> HashSet<HlcTimestamp> = released::find_by_keys;
     StampMigration(local: Local) -> Result<MigrationRows, ApiError> = migration::stamp;
 
-    // These change rows that the log does not have, so each spoils the forks that are being made.
+    // These change rows that the log does not have, so each spoils the shadows that are being made.
     AdoptSnapshot(pages: DirectInstall, donor: FleetState, recent: Vec<Txn>) -> Outcome<()> = adopt::take_pages;
     MergeSnapshot(ready: Ready, image: Manifest, sequel: Sequel, recent: Vec<Txn>) -> Outcome<()> = install::go_live;
     ReplaceBySnapshot(ready: Ready, recent: Vec<Txn>) -> Outcome<()> = install::replace;

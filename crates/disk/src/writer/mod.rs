@@ -224,7 +224,7 @@ impl<'a> Writer<'a> {
         }
         queue.look_at_aside();
         let look = queue.aside.as_ref().map(|_| Instant::now() + aside::LOOK_EVERY);
-        if queue.fences.look_at.take_if(|due| *due <= Instant::now()).is_some() {
+        if queue.barricades.look_at.take_if(|due| *due <= Instant::now()).is_some() {
             queue.schedule.release();
         }
         let pause = queue.gathering.pause(now()).filter(|_| queue.schedule.has_only_new_writes());
@@ -238,7 +238,7 @@ impl<'a> Writer<'a> {
             match chore
                 .into_iter()
                 .chain(look)
-                .chain(queue.fences.look_at)
+                .chain(queue.barricades.look_at)
                 .chain(pause.or(queue.schedule.rest()).map(|rest| Instant::now() + rest))
                 .min()
             {

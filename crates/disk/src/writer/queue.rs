@@ -14,7 +14,7 @@ use meshrow_store::{Evaluation, Request, Statements};
 use tokio::sync::oneshot;
 
 use crate::client::aside::{Aside, Loan};
-use crate::client::fence::Fences;
+use crate::client::barricade::Barricades;
 use crate::client::replies::Key;
 use crate::large::own::Own;
 use crate::stranded::Replay;
@@ -88,7 +88,7 @@ pub struct Terms {
     pub is_blind: bool,
     pub source: meshrow_history::Source,
     /// It goes up when the write's turn comes.
-    pub fence: Option<Arc<crate::client::fence::State>>,
+    pub barricade: Option<Arc<crate::client::barricade::State>>,
     /// What its own thread has found that it does, until its first turn.
     pub evaluation: Option<Box<Evaluation>>,
 }
@@ -166,7 +166,7 @@ pub struct Queue {
     /// The slow write that runs on another thread, and the second that may run beside it.
     pub aside: Option<Write>,
     pub second: Option<Write>,
-    pub fences: Fences,
+    pub barricades: Barricades,
     pub gathering: Gathering,
 }
 

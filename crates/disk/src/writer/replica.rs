@@ -243,13 +243,13 @@ impl Replica {
         Ok(ended)
     }
 
-    /// Like [`commit`](Self::commit), for a fork that holds all of the log.
+    /// Like [`commit`](Self::commit), for a shadow that holds all of the log.
     pub fn commit_prepared(&mut self, mut ready: Ready, news: Commit) -> Result<(), Error> {
-        let (position, fork) = (self.log.end(), &mut ready.staged.db);
+        let (position, shadow) = (self.log.end(), &mut ready.staged.db);
         assert_eq!(self.log.reader().end(), position, "a batch is shown only once it is synced");
-        fork.begin()?;
-        Bookmarks::write(fork, &self.log, &self.fleet_state)?;
-        fork.commit()?;
+        shadow.begin()?;
+        Bookmarks::write(shadow, &self.log, &self.fleet_state)?;
+        shadow.commit()?;
         ready.show(&mut self.db, news)?;
         self.key_memory = replies::memory::load(self.db.connection())?;
         self.tail.end_batch();

@@ -100,7 +100,9 @@ impl Writer<'_> {
         let (bound, log) = (self.log_bound(), &mut self.replica.log);
         let position = match log.excess(bound) {
             // It is all in the last segment, which is otherwise never removed.
-            None if (log.end() - log.reader().start()) / 2 > self.room.share => Some(log.seal()?),
+            None if (log.end() - log.reader().start()) / 2 > self.room.share => {
+                Some(log.close_segment()?)
+            }
             _ => self.log_excess(),
         };
         let Some(position) = position else { return Ok(()) };

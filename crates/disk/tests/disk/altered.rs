@@ -1,4 +1,4 @@
-//! A large write whose tables are altered while its fork does rows again.
+//! A large write whose tables are altered while its shadow does rows again.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ const SMALL_ROWS: i64 = 40;
 /// The most changes beside one large write.
 const CHANGES: i64 = 150;
 
-/// Small writes go to `s`, which the large one writes too. It has so few rows that no change to it needs a fork.
+/// Small writes go to `s`, which the large one writes too. It has so few rows that no change to it needs a shadow.
 fn keeps_all_rows_beside(change: fn(i64) -> String) {
     let dir = tempdir().unwrap();
     let host = Host::found(dir.path(), Options::default());
@@ -31,7 +31,7 @@ fn keeps_all_rows_beside(change: fn(i64) -> String) {
         format!("{} s (k, n, word) SELECT i, 0, 'word ' || i FROM s0", numbers(SMALL_ROWS)),
     ];
     block_on_within(patience, write(&[&fill[0], &fill[1]]));
-    let forks = host.disk.stats().prepared;
+    let shadows = host.disk.stats().prepared;
     let large = write(&[
         "SELECT length(hex(zeroblob(1000000)))",
         "UPDATE t SET v = v + 1",
@@ -51,7 +51,7 @@ fn keeps_all_rows_beside(change: fn(i64) -> String) {
         found.map(|it| host.number(&format!("SELECT {it}"))),
         [SMALL_ROWS, 1000 * SMALL_ROWS + passed, ROWS]
     );
-    assert_eq!(host.disk.stats().prepared, forks + 1, "the writer took it in itself");
+    assert_eq!(host.disk.stats().prepared, shadows + 1, "the writer took it in itself");
 }
 
 #[test]

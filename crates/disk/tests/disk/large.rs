@@ -257,7 +257,7 @@ fn own_large_writes_lose_no_update_to_their_passers_and_leave_what_a_peer_gets()
 }
 
 #[test]
-fn small_writes_pass_a_fence_that_waits_for_a_slow_write() {
+fn small_writes_pass_a_barricade_that_waits_for_a_slow_write() {
     let dir = tempdir().unwrap();
     let host = Host::found(dir.path(), Options::default());
     let endless =
@@ -265,17 +265,17 @@ fn small_writes_pass_a_fence_that_waits_for_a_slow_write() {
     let slow = host.disk.write(slowly(endless), None);
     host.write("INSERT INTO t (k) VALUES (-1)").unwrap();
     std::thread::scope(|scope| {
-        let fence = scope.spawn(|| host.disk.fence().unwrap());
+        let barricade = scope.spawn(|| host.disk.barricade().unwrap());
         for key in 0..50 {
             host.write(&format!("INSERT INTO t (k) VALUES ({key})")).unwrap();
         }
-        assert!(!fence.is_finished());
+        assert!(!barricade.is_finished());
         drop(slow);
     });
 }
 
 #[test]
-fn a_large_write_keeps_its_fork_while_its_node_publishes_decrees_and_builds_indexes() {
+fn a_large_write_keeps_its_shadow_while_its_node_publishes_decrees_and_builds_indexes() {
     let dir = tempdir().unwrap();
     let (host, _) = filled(dir.path());
     let (disk, before) = (host.disk.clone(), host.disk.stats().prepared);
@@ -293,14 +293,14 @@ fn a_large_write_keeps_its_fork_while_its_node_publishes_decrees_and_builds_inde
 }
 
 #[test]
-fn forks_that_overlap_undo_neither_each_others_rows_nor_their_indexes() {
+fn shadows_that_overlap_undo_neither_each_others_rows_nor_their_indexes() {
     let dir = tempdir().unwrap();
     let (host, peer) = filled(dir.path());
     let (all, is_over) = (Vec::from_iter(0..ROWS), AtomicBool::new(false));
     let (run, disk) = (host.opened.run.clone(), host.disk.clone());
 
-    // The peer's fork begins while the second index is being built, and ends long after it. An index
-    // that a fork undoes is built again, so only the count of builds shows that.
+    // The peer's shadow begins while the second index is being built, and ends long after it. An index
+    // that a shadow undoes is built again, so only the count of builds shows that.
     let slow = |name, depth| {
         format!("CREATE INDEX {name} ON t (length({}v{}))", "hex(".repeat(depth), ")".repeat(depth))
     };
@@ -348,7 +348,7 @@ fn a_slow_writes_wait_for_a_compaction_does_not_count_towards_its_time_limit() {
     let peer = Host::found(dir.path(), Options::default()).opened.origin;
     let limits = Limits { run_time, ..Limits::default() };
     let host = Host::start(dir.path(), Options { limits, ..Options::default() });
-    // The compaction waits for this one's fork.
+    // The compaction waits for this one's shadow.
     let large = next(&host, (peer, 0), Op::Insert, &Vec::from_iter(0..100), &"v".repeat(30_000));
     host.act(Action::KeepBack(vec![large.id()]));
     host.opened.run.apply([large]);
@@ -427,7 +427,7 @@ fn a_heavy_change_that_was_begun_before_its_vote_keeps_the_writes_since() {
     wait_until("it is built", || host.disk.stats().unbuilt.is_empty());
     let catalog = host.readers().schema().unwrap();
     let change = meshrow_schema::plan(catalog.catalog(), &[ddl.to_owned()]).unwrap();
-    let _fork = host.disk.begin_early(&change).unwrap();
+    let _shadow = host.disk.begin_early(&change).unwrap();
     host.write("UPDATE t SET v = 'passes' WHERE k = 1").unwrap();
     commit_order(&host, &[next(&host, (peer, 0), Op::Update, &[2], "passes")]);
     [&empty, &host].into_iter().for_each(|it| it.change_schema(ddl));
@@ -450,9 +450,9 @@ fn large_transactions_do_not_each_wait_for_a_read_that_another_program_holds() {
         let keys = Vec::from_iter(round * 8000..(round + 1) * 8000);
         let small = next(&host, (other, 0), Op::Insert, &[-100 - round], "");
         let (large, began) = (next(&host, (peer, 0), Op::Insert, &keys, ""), Instant::now());
-        let forks = host.disk.stats().prepared;
+        let shadows = host.disk.stats().prepared;
         commit_order(&host, &[small, large]);
-        began.elapsed() < Duration::from_secs(2) && host.disk.stats().prepared > forks
+        began.elapsed() < Duration::from_secs(2) && host.disk.stats().prepared > shadows
     };
     // The wait alone takes that long, so only one that is spared it can be quick.
     assert_eq!((0..30).filter(|round| is_quick(*round)).take(5).count(), 5);

@@ -34,7 +34,7 @@ fn an_insert_that_lost_stays_lost_if_the_last_report_comes_during_a_large_write(
     let numbers = format!("WITH n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n LIMIT {ROWS})");
     let fill = format!("{numbers} INSERT INTO t SELECT i, format('%150d', i) FROM n");
     block_on_within(PATIENCE, host.disk.write(vec![fill.as_str().into()], None)).unwrap();
-    // It keeps the fork at its merge for longer than the second that the writer waits before it prunes.
+    // It keeps the shadow at its merge for longer than the second that the writer waits before it prunes.
     let slow = format!("length({}v{})", "hex(".repeat(8), ")".repeat(8));
     host.change_schema(&format!("CREATE INDEX slow ON t ({slow})"));
     wait_within(PATIENCE, "it is built", || host.disk.stats().unbuilt.is_empty());
@@ -64,7 +64,7 @@ fn an_insert_that_lost_stays_lost_if_the_last_report_comes_during_a_large_write(
     let may_prune = || held().prunable() >= deleted.time;
     assert!(held().prune_point() >= deleted.time && !may_prune());
 
-    let (disk, forks) = (host.disk.clone(), host.disk.stats().prepared);
+    let (disk, shadows) = (host.disk.clone(), host.disk.stats().prepared);
     std::thread::scope(|scope| {
         scope.spawn(|| {
             block_on_within(PATIENCE, disk.write(slowly("UPDATE t SET v = v || '+'"), None))
@@ -81,5 +81,5 @@ fn an_insert_that_lost_stays_lost_if_the_last_report_comes_during_a_large_write(
         .unwrap();
     });
     assert_eq!(host.number("SELECT count(*) FROM t WHERE k = -1"), 0, "the deleted row is back");
-    assert_eq!((host.rows(), host.disk.stats().prepared), (ROWS, forks + 1));
+    assert_eq!((host.rows(), host.disk.stats().prepared), (ROWS, shadows + 1));
 }

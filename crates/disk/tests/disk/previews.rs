@@ -38,7 +38,7 @@ fn packed(preview: &Txn) -> Txn {
     Txn::of_rows(preview.id(), preview.stamp().time, preview.deps().to_vec(), rows)
 }
 
-/// Gives whether the preview's fork was used. If it `is_overtaken`, that fork has a later write already.
+/// Gives whether the preview's shadow was used. If it `is_overtaken`, that shadow has a later write already.
 fn ends_as_its_twin(seed: u64, is_overtaken: bool) -> bool {
     let (dirs, rng) = ([tempdir().unwrap(), tempdir().unwrap()], &mut Rng::with_seed(seed));
     // Origins of earlier runs stand in for peers.
@@ -56,16 +56,16 @@ fn ends_as_its_twin(seed: u64, is_overtaken: bool) -> bool {
     };
     apply(next(small, 1, (0..ROWS).map(|key| effect(Op::Insert, key, "old")).collect()));
     let (from, earlier) = (member_info("b").address, if is_overtaken { 600 } else { 100 });
-    apply(next(small, earlier, few(rng, "before the fork")));
+    apply(next(small, earlier, few(rng, "before the shadow")));
 
     let mut effects = Vec::from_iter((0..ROWS + 1000).map(|key| any(rng, key, "large")));
     effects.extend(few(rng, "twice"));
     let rows = Bytes::from(encode(effects.clone()));
     let preview = host.disk.with_fleet_state(|held| preview::of_rows(large, held, 0, rows));
     host.act(Action::Preview { from, txn: packed(&preview) });
-    wait_until("it has a fork", || host.disk.stats().previews == 1);
+    wait_until("it has a shadow", || host.disk.stats().previews == 1);
     apply(next(large, 200, few(rng, "passer")));
-    apply(next(small, earlier + 200, few(rng, "after the fork")));
+    apply(next(small, earlier + 200, few(rng, "after the shadow")));
     apply(next(small, 900, few(rng, "later")));
 
     effects.retain(|it| !matches!(it.key[0], Value::Integer(key) if key % 251 == 0 && rng.bool()));
@@ -142,7 +142,7 @@ fn writes_that_lost_stay_lost_if_the_fleet_prunes_while_a_preview_waits() {
     let rows = |first| Bytes::from(encode((first..ROWS).map(|key| effect(Op::Insert, key, ""))));
     let preview = host.disk.with_fleet_state(|held| preview::of_rows(origin, held, 0, rows(-2)));
     host.act(Action::Preview { from, txn: packed(&preview) });
-    wait_until("it has a fork", || host.disk.stats().previews == 1);
+    wait_until("it has a shadow", || host.disk.stats().previews == 1);
 
     wait_until("all may be pruned", || {
         for it in [&host, &peer] {

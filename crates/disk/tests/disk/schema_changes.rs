@@ -65,7 +65,7 @@ fn a_key_that_an_earlier_release_saved_with_converted_statements_still_matches()
 }
 
 #[test]
-fn an_offered_migration_fences_writes_across_restarts_until_it_is_settled() {
+fn an_offered_migration_barricades_writes_across_restarts_until_it_is_settled() {
     let dir = tempdir().unwrap();
     let host = Host::found(dir.path(), Options::default());
     host.change_schema("CREATE TABLE other (k INTEGER PRIMARY KEY)");
@@ -86,7 +86,7 @@ fn an_offered_migration_fences_writes_across_restarts_until_it_is_settled() {
     let draft = host.disk.draft(&change, script, Duration::MAX).unwrap();
     drop(
         draft
-            .fence
+            .barricade
             .offer(host.disk.with_fleet_state(|fleet_state| fleet_state.schema_number()))
             .unwrap(),
     );

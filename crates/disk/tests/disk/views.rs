@@ -230,13 +230,13 @@ fn a_node_reports_no_more_as_settled_than_its_slow_write_has_seen() {
 
 /// The write may have queued for seconds while an index was built, and must not be refused for that.
 #[test]
-fn a_fence_holds_no_write_once_its_migration_is_applied() {
+fn a_barricade_holds_no_write_once_its_migration_is_applied() {
     let Pair { here, peer: _peer, _dirs } = Pair::new();
     let ddl = ["CREATE INDEX by_v ON t (v)"];
     let change = meshrow_schema::plan(here.readers().schema().unwrap().catalog(), &ddl).unwrap();
     let (number, base) =
         here.disk.with_fleet_state(|it| (it.decree_number() + 1, it.schema_number()));
-    let _fence = here.disk.fence().unwrap().offer(base).unwrap();
+    let _barricade = here.disk.barricade().unwrap().offer(base).unwrap();
     let write = || here.write("INSERT INTO t VALUES (1, 1)");
     assert_eq!(write().unwrap_err().code, meshrow_model::Code::NoMajority);
     let migration = Migration { base, change: change.encode().into(), key: None, rows: None };
@@ -303,7 +303,7 @@ fn a_slow_write_lets_the_wal_start_over_and_keeps_its_view_through_own_and_peers
 }
 
 #[test]
-fn a_migration_builds_no_index_behind_its_fence_that_its_statements_cannot_use() {
+fn a_migration_builds_no_index_behind_its_barricade_that_its_statements_cannot_use() {
     let dir = tempdir().unwrap();
     let host = Host::found(dir.path(), Options::default());
     let rows = "WITH RECURSIVE n (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n LIMIT 100000)";

@@ -56,7 +56,7 @@ impl Site {
     pub fn new(start: impl FnOnce(&std::path::Path, Options) -> Host) -> Self {
         let (_dir, gate) = (tempfile::tempdir().unwrap(), Gate::default());
         let (usual, at_clock) = (Options::default().clock, gate.clone());
-        // A slow write asks the time for its preview, when its fork is made and its rounds are yet to come.
+        // A slow write asks the time for its preview, when its shadow is made and its rounds are yet to come.
         let clock = Arc::new(move || {
             if std::thread::current().name() == Some("slow write") {
                 at_clock.wait();
@@ -117,12 +117,12 @@ impl Site {
         }
     }
 
-    /// Leaves a preview some time to get its fork, unless an earlier one may still have that.
+    /// Leaves a preview some time to get its shadow, unless an earlier one may still have that.
     fn preview(&self, txn: Txn) {
         let (before, since) = (self.host.disk.stats(), Instant::now());
-        let may_fork = txn.id().is_preview() && before.previews == before.begun_early;
+        let may_shadow = txn.id().is_preview() && before.previews == before.begun_early;
         self.host.act(Action::Preview { from: member_info("b").address, txn });
-        while may_fork
+        while may_shadow
             && self.host.disk.stats().previews == before.previews
             && since.elapsed().as_secs() < 2
         {

@@ -22,7 +22,7 @@ use crate::sql::{self, DDL, Drawer, FILL, SLOW};
 pub struct Reached {
     passers: u64,
     waiters: u64,
-    forks: u64,
+    shadows: u64,
     previews: u64,
     prunings: u64,
     column_changes: u64,
@@ -34,7 +34,7 @@ impl Reached {
         [
             ("passers", self.passers),
             ("waiters", self.waiters),
-            ("forks", self.forks),
+            ("shadows", self.shadows),
             ("previews", self.previews),
             ("prunings", self.prunings),
             ("column changes", self.column_changes),
@@ -122,7 +122,7 @@ impl<'a> World<'a> {
             && let Signal::Paused(go_on) = signals.recv_timeout(PATIENCE).unwrap()
         {
             if let Some(number) = pauses.next() {
-                // After the first, it has most likely just made its fork.
+                // After the first, it has most likely just made its shadow.
                 if number > 0 && self.rng.u8(..4) > 0 {
                     self.change_column();
                 }
@@ -147,7 +147,7 @@ impl<'a> World<'a> {
             let stats = site.host.disk.stats();
             assert_eq!(stats.stuck, None);
             site.host.opened.readers.with(meshrow_store::check_structure).unwrap();
-            self.reached.forks += stats.prepared;
+            self.reached.shadows += stats.prepared;
             self.reached.previews += stats.begun_early;
             let pruned = site.host.opened.readers.with(meshrow_store::pruned_in).unwrap();
             self.reached.prunings += u64::from(pruned > 0);

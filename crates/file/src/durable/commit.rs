@@ -133,7 +133,7 @@ impl<'a> RawCommit<'a> {
         first[header::PAGE_COUNT].copy_from_slice(&len.to_be_bytes());
         let checksums = self.main.checksums();
         checksums.ahead.claim(self.frames() + 1);
-        checksums.seal(self.frames(), &mut first)?;
+        checksums.imprint(self.frames(), &mut first)?;
         self.publish(&first, len).inspect_err(|_| checksums.on_failed_commit())?;
         checksums.on_shown();
         Ok(self.frames())

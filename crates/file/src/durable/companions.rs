@@ -7,8 +7,8 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
-use super::fence::{has_lost_name, spoil_index};
 use super::journal::{self, Folder, if_there};
+use super::lockout::{has_lost_name, spoil_index};
 use super::recorder::Recorder;
 use super::repair::map;
 use super::wal::beside;

@@ -26,7 +26,7 @@ use crate::file::cold;
 use crate::file::mapped::{Mapped, prefetch};
 use crate::file::vfs::OVERREAD;
 use crate::integrity::checksums::{Checksums, checksum, from_hash};
-use crate::integrity::seal;
+use crate::integrity::imprint;
 use crate::pager::{Base, Changed, Sheet, written_twice};
 use crate::{Error, Result};
 
@@ -63,7 +63,14 @@ struct Batch {
 
 impl Batch {
     fn after(start: (u32, [u32; 2]), first: &[u8], old_len: u32, lock: Arc<WriteLock>) -> Self {
-        Self { start, old_len, sum: start.1, stale_from: None, changes: seal::changes(first), lock }
+        Self {
+            start,
+            old_len,
+            sum: start.1,
+            stale_from: None,
+            changes: imprint::changes(first),
+            lock,
+        }
     }
 
     fn spoil_from(&mut self, frame: Option<u32>) {
@@ -113,7 +120,7 @@ impl Frames {
             Some(batch) => (batch.start.0, batch.old_len),
             None => self.waiting().next().map_or_else(
                 || self.checksums().committed(),
-                |last| (last.end(), seal::pages(&last.first)),
+                |last| (last.end(), imprint::pages(&last.first)),
             ),
         };
         (1..=len).contains(&page).then(|| {
@@ -163,7 +170,7 @@ impl Frames {
         file.bytes(at, self.page_size)?.inspect(|bytes| out.copy_from_slice(bytes));
         self.check(page, out, checksum)?;
         if page == 1 {
-            seal::remove(out);
+            imprint::remove(out);
         }
         Ok(())
     }
@@ -183,7 +190,7 @@ impl Frames {
     fn next_batch(&mut self) -> Result<Batch> {
         self.ended.retain(|it| it.is_waiting());
         if let Some((lock, last)) = self.last_lock.upgrade().zip(self.ended.back()) {
-            let (start, len) = ((last.end(), last.sums[1]), seal::pages(&last.first));
+            let (start, len) = ((last.end(), last.sums[1]), imprint::pages(&last.first));
             return Ok(Batch::after(start, &last.first, len, lock));
         }
         // The last may be just about to let go of the lock.
@@ -246,14 +253,14 @@ impl Frames {
         out.flush()?;
 
         let (number, mut first) = (self.version().wrapping_add(1), Box::<[u8]>::from(first));
-        let (len, mut last_change) = (seal::pages(&first), self.last_change().unwrap_or(number));
+        let (len, mut last_change) = (imprint::pages(&first), self.last_change().unwrap_or(number));
         let Batch { start, old_len, sum, changes, lock, .. } =
             self.batch.take().ok_or_else(discarded)?;
         if frame > start.0 || len != old_len {
             last_change = number;
         }
         // A connection without the log drops its cache when this changes, so it must never go back.
-        seal::set_changes(&mut first, changes.wrapping_add(1));
+        imprint::set_changes(&mut first, changes.wrapping_add(1));
         let mut sums = [sum; 2];
         wal.frame_header(&mut sums[1], 1, len, wal.term(&first));
         let next = Drafts::with_capacity(self.drafts.list.len().min(1 << 12));

@@ -56,7 +56,7 @@ impl Hold {
     }
 }
 
-/// Adds one frame to the log: the first page, with a new seal.
+/// Adds one frame to the log: the first page, with a new imprint.
 pub fn commit_nothing(writer: &Connection) -> Result<()> {
     let id: u32 = writer.pragma_query_value(None, "application_id", |row| row.get(0))?;
     Ok(writer.pragma_update(None, "application_id", id)?)

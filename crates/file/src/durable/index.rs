@@ -9,7 +9,7 @@ use crate::file::BUSY_WAIT;
 use crate::file::mapped::Mapped;
 use crate::{Error, Result};
 
-/// SQLite's write lock, borrowed from the [fence](super::Fence). A reader that finds the index's header
+/// SQLite's write lock, borrowed from the [lockout](super::Lockout). A reader that finds the index's header
 /// half written takes it to build the index again.
 pub(super) type WriteLock = Borrowed<0>;
 
@@ -17,7 +17,7 @@ pub(super) type WriteLock = Borrowed<0>;
 pub(super) struct Borrowed<const LOCK: usize>(Mapped);
 
 impl Borrowed<1> {
-    /// `None` if it is in use, or is not the fence's to lend.
+    /// `None` if it is in use, or is not the lockout's to lend.
     pub fn checkpoint_lock(main: &Mapped) -> Option<Self> {
         let is_free =
             main.locks().lends.load(SeqCst) && !main.locks().borrowed[1].swap(true, SeqCst);

@@ -2,7 +2,7 @@
 //!
 //! `data.db-patches/` exists while a node runs and after it crashes. It holds journals named 1, 2,
 //! 3… A journal is a run of records, and one that does not match its hash ends it. Whether anything
-//! is missing then shows in the seal. Numbers are LEB128 and hashes are XXH3-64, little-endian. The
+//! is missing then shows in the imprint. Numbers are LEB128 and hashes are XXH3-64, little-endian. The
 //! folder also has `wal`, a hard link to `data.db-wal`, which is used if another program deletes
 //! that after a crash.
 //!

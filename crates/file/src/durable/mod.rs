@@ -4,7 +4,7 @@
 //! twenty bytes costs two whole pages of disk writes. Here SQLite syncs neither. Before pages are
 //! copied into the file, the bytes in which they differ go into a synced [`journal`]. After a power
 //! cut the file holds some mix of its pages' versions, and [`repair`] patches them to the last.
-//! Now and then the file is synced in the background, and the journal starts again. The [`fence`]
+//! Now and then the file is synced in the background, and the journal starts again. The [`lockout`]
 //! keeps other programs from reading the mix.
 //!
 //! The log starts over only when a write begins with all of it copied, and a thread that runs
@@ -18,7 +18,6 @@ mod copying;
 mod direct_install;
 mod drafts;
 pub mod drain;
-mod fence;
 mod flush;
 mod frames;
 mod gaps;
@@ -29,6 +28,7 @@ mod journal;
 mod journal_limits;
 mod journal_writer;
 mod loans;
+mod lockout;
 mod notes;
 mod orphans;
 mod parking;
@@ -66,8 +66,6 @@ pub(crate) use self::ahead::Ahead;
 pub use self::companions::Companions;
 pub(crate) use self::copying::Copying;
 pub use self::direct_install::DirectInstall;
-pub use self::fence::{Admission, disconnect_readers, has_lost_name};
-pub(crate) use self::fence::{Fence, set_lock};
 use self::frames::Frames;
 pub(crate) use self::frames::to_io;
 use self::gaps::Gaps;
@@ -75,6 +73,8 @@ pub use self::hold::commit_nothing;
 pub(crate) use self::journal::if_there;
 use self::journal_writer::{JournalWriter, Outcome};
 use self::loans::Loans;
+pub use self::lockout::{Admission, disconnect_readers, has_lost_name};
+pub(crate) use self::lockout::{Lockout, set_lock};
 pub(crate) use self::notes::{Notes, Upcoming};
 pub use self::orphans::disconnect_orphans;
 use self::parking::Parking;
@@ -83,7 +83,7 @@ pub use self::publication::{Durability, Publication};
 pub(crate) use self::recorder::Recorder;
 pub use self::remnants::Blanked;
 use self::renewal::Renewal;
-pub use self::repair::{PageScan, consolidate, is_hidden, repair, unseal};
+pub use self::repair::{PageScan, consolidate, is_hidden, remove_imprint, repair};
 pub use self::repair::{Purpose, Repaired, lock_and_repair};
 pub use self::rescue::{Rescued, rescue};
 pub use self::shown::{ShownCommit, ShownPages};
@@ -98,7 +98,7 @@ pub(crate) use self::wal::{FRAME_HEADER, WAL_HEADER, beside};
 use crate::durable::drain::Drain;
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::Checksums;
-use crate::integrity::seal;
+use crate::integrity::imprint;
 use crate::{Error, Result};
 
 /// Frames in the log at which copying starts. Each lookup of a page searches one hash table for
@@ -138,7 +138,7 @@ pub struct Usage {
 
 pub struct Checkpointer {
     pub stills: Stills,
-    pub fence: Fence,
+    pub lockout: Lockout,
     /// Some pages have not been read since the file was opened.
     pub is_unchecked: bool,
     /// The file has all that it had.
@@ -188,10 +188,10 @@ pub struct Checkpointer {
 
 impl Checkpointer {
     pub fn start(mut writer: Connection, path: &Path, repaired: Repaired) -> Result<Self> {
-        let Repaired { mut fence, unsynced, is_unchecked } = repaired;
-        if !fence.is_up() {
-            fence.admit()?;
-            fence.raise()?;
+        let Repaired { mut lockout, unsynced, is_unchecked } = repaired;
+        if !lockout.is_up() {
+            lockout.admit()?;
+            lockout.raise()?;
         }
         let frames = Arc::new(AtomicU32::new(0));
         let (shared, main) = (frames.clone(), Mapped::open(path)?);
@@ -226,7 +226,7 @@ impl Checkpointer {
         })?;
         Ok(Self {
             stills,
-            fence,
+            lockout,
             is_unchecked,
             is_recovered: false,
             end_in_use: Arc::default(),
@@ -263,9 +263,9 @@ impl Checkpointer {
         })
     }
 
-    /// Until then the fence also stays up through a close, which may be for damage that the check found.
+    /// Until then the lockout also stays up through a close, which may be for damage that the check found.
     pub fn admit_if_fit(&mut self) -> Result<()> {
-        if self.is_recovered && !self.is_unchecked { self.fence.admit() } else { Ok(()) }
+        if self.is_recovered && !self.is_unchecked { self.lockout.admit() } else { Ok(()) }
     }
 
     /// What the writer's pager reads from, and commits to.
@@ -283,7 +283,7 @@ impl Checkpointer {
     }
 
     pub fn companions(&self, database: &Path) -> Companions {
-        let (index, recorder) = (self.fence.index.clone(), Arc::downgrade(&self.recorder));
+        let (index, recorder) = (self.lockout.index.clone(), Arc::downgrade(&self.recorder));
         Companions { database: database.to_owned(), index, recorder, records: Default::default() }
     }
 
@@ -350,14 +350,14 @@ impl Checkpointer {
             self.is_guard_due = true;
             return Ok(());
         }
-        self.fence.await_reads_without_wal()?;
+        self.lockout.await_reads_without_wal()?;
         second_names::turn_on(&self.main)?;
-        if self.fence.is_shared()? {
-            let companions = self.fence.index.as_deref().into_iter().chain([self.wal.file()]);
+        if self.lockout.is_shared()? {
+            let companions = self.lockout.index.as_deref().into_iter().chain([self.wal.file()]);
             without_wal::await_reads(self.main.file(), companions)?;
         }
-        if !self.main.bytes(0, seal::HEADER_BYTES)?.is_some_and(seal::is_sealed) {
-            // Only a sealed header can be guarded, and a checkpoint brings the first.
+        if !self.main.bytes(0, imprint::HEADER_BYTES)?.is_some_and(imprint::is_imprinted) {
+            // Only an imprinted header can be guarded, and a checkpoint brings the first.
             self.finish()?;
         }
         Ok(())
@@ -641,7 +641,7 @@ impl Checkpointer {
         self.gaps.on_started_over();
     }
 
-    /// Stops, and leaves the file as any SQLite would: synced, and with no journal or fence.
+    /// Stops, and leaves the file as any SQLite would: synced, and with no journal or lockout.
     pub fn close(mut self) -> Result<()> {
         // A batch that was discarded leaves nothing to close.
         let _ = self.drain();
@@ -649,9 +649,9 @@ impl Checkpointer {
         self.end_publication();
         (self.requests, self.trickle) = (None, None);
         self.thread.take().map(JoinHandle::join);
-        if self.fence.has_lost_its_name() {
+        if self.lockout.has_lost_its_name() {
             // What is at the path now is not this file's to touch.
-            return Ok(self.fence.disconnect_readers()?);
+            return Ok(self.lockout.disconnect_readers()?);
         }
         self.main.record_commits_with(None);
         self.parking(&self.stage.file.lock()).unpark()?;
@@ -659,8 +659,8 @@ impl Checkpointer {
         // Its reads would be in the way.
         drop(self.journal_writer);
         self.main.guard().on_close();
-        self.fence.lower()?;
+        self.lockout.lower()?;
         crate::file::empty_wal(&self.stage.file.lock())?;
-        Ok(self.fence.keep_wal()?)
+        Ok(self.lockout.keep_wal()?)
     }
 }

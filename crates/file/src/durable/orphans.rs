@@ -10,11 +10,11 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use super::fence::{disconnect_readers, spoil_index};
+use super::lockout::{disconnect_readers, spoil_index};
 use super::places::{Mounts, Place};
 use super::wal::WAL_HEADER;
 use crate::file;
-use crate::integrity::seal;
+use crate::integrity::imprint;
 
 /// Makes every read fail on connections to files that once were at `path`, by whatever path and mounts
 /// they were opened. The file that is there now, if any, must be closed.
@@ -169,13 +169,14 @@ fn open_through(folder: &File, file: &File) -> io::Result<File> {
     }
 }
 
-fn header(file: &File) -> Option<[u8; seal::HEADER_BYTES]> {
-    let mut header = [0; seal::HEADER_BYTES];
-    (file.read_exact_at(&mut header, 0).is_ok() && seal::is_first_page(&header)).then_some(header)
+fn header(file: &File) -> Option<[u8; imprint::HEADER_BYTES]> {
+    let mut header = [0; imprint::HEADER_BYTES];
+    (file.read_exact_at(&mut header, 0).is_ok() && imprint::is_first_page(&header))
+        .then_some(header)
 }
 
 fn hide(file: &File) -> io::Result<()> {
     let Some(mut header) = header(file) else { return Ok(()) };
-    seal::hide(&mut header);
+    imprint::hide(&mut header);
     file.write_all_at(&header, 0)
 }

@@ -18,7 +18,7 @@ use super::index::{Index, WriteLock};
 use super::wal::Wal;
 use crate::Result;
 use crate::file::mapped::Mapped;
-use crate::integrity::seal;
+use crate::integrity::imprint;
 
 pub(super) struct Parked {
     /// The index's header from before.
@@ -103,7 +103,7 @@ impl Parking<'_> {
         if !checksums.judge(checksums.is_frame_sound(number, Some(&page), None)) {
             return Err(super::journal_writer::damaged());
         }
-        wal.steer(wal.first_sum(), [1, last.commits], &mut page, seal::FILLER.start, sum);
+        wal.steer(wal.first_sum(), [1, last.commits], &mut page, imprint::FILLER.start, sum);
         wal.encode(wal.first_sum(), 1, last.commits, &page, &mut bytes);
         self.wal.file().write_all_at(&bytes, wal.offset(0) as u64)?;
         checksums.on_parking(&page);

@@ -165,10 +165,10 @@ impl Publication {
         self.write(Vec::from_iter((first..=last).filter(is_in_use))).map(drop)
     }
 
-    /// Goes on with a fork of that staged file, which must itself not have changed.
-    pub fn turn_to(&mut self, fork: Arc<dyn Pages>) {
+    /// Goes on with a shadow of that staged file, which must itself not have changed.
+    pub fn turn_to(&mut self, shadow: Arc<dyn Pages>) {
         assert!(!self.has_had_round, "a round follows the last arrival");
-        self.new = fork;
+        self.new = shadow;
     }
 
     /// The pages that this round must write.

@@ -2,7 +2,7 @@
 //!
 //! It does not ask whether the power failed, or who has touched the file since. The file could be
 //! taken as it is or mended from the journals, and with its write-ahead log or without. Of those
-//! four states it takes the newest that its seal proves whole. If none is, it changes nothing.
+//! four states it takes the newest that its imprint proves whole. If none is, it changes nothing.
 //! If readers have been shown a later one, it hides the file from them first.
 //!
 //! A power cut can tear only pages that the journals or the log name. So it may be asked to take the
@@ -16,15 +16,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use memmap2::Mmap;
 
-use super::fence::{self, Fence};
 use super::journal::{self, Folder, Mark, Patch, if_there};
+use super::lockout::{self, Lockout};
 use super::state::{State, Verdict};
 use super::wal::{Frame, Wal, beside};
 use super::{patch, saved_checksums, second_names};
 use crate::durable::drain::Drain;
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::{self, Checksum, Found, checksum};
-use crate::integrity::seal;
+use crate::integrity::imprint;
 use crate::{Error, Result, file};
 
 /// Pages are mended this many bytes at a time, each lot with one scan of the journals.
@@ -34,7 +34,7 @@ pub(super) type Record<'a> = (Mark, &'a [u8]);
 
 /// A whole file, whose every read is checked from now on.
 pub struct Repaired {
-    pub fence: Fence,
+    pub lockout: Lockout,
     /// The pages that earlier runs' journals name, in order. A sync that such a run saw fail left
     /// them clean in the kernel's cache, so they must be written again before those journals go.
     pub unsynced: Vec<u32>,
@@ -69,8 +69,8 @@ pub(super) struct Choice {
 /// [`Database::open`]: crate::Database::open
 pub fn repair(path: &Path) -> Result<()> {
     let main = if_there(Mapped::open(path))?;
-    let is_sealed = header(main.as_ref())?.is_some_and(seal::is_sealed);
-    if is_sealed || !Folder::of(path).list()?.is_empty() {
+    let is_imprinted = header(main.as_ref())?.is_some_and(imprint::is_imprinted);
+    if is_imprinted || !Folder::of(path).list()?.is_empty() {
         lock_and_repair(path, Purpose::Read, PageScan::All)?;
     }
     Ok(())
@@ -87,7 +87,7 @@ pub fn is_hidden(path: &Path) -> Result<bool> {
 /// whether reads and the disk allowed that. Opening the file would first need as much room again as
 /// that log takes.
 pub fn consolidate(path: &Path) -> Result<bool> {
-    let Some(Repaired { fence, unsynced, .. }) =
+    let Some(Repaired { lockout, unsynced, .. }) =
         lock_and_repair(path, Purpose::Write, PageScan::All)?
     else {
         return Ok(true);
@@ -97,13 +97,13 @@ pub fn consolidate(path: &Path) -> Result<bool> {
     settle(&Folder::of(path), &main, wal.as_ref())?;
     let emptied = file::connect_unsynced(path).and_then(|conn| file::empty_wal(&conn));
     let is_empty = wal.is_none_or(|wal| wal.file().metadata().is_ok_and(|it| it.len() <= 1));
-    fence.keep_wal()?;
+    lockout.keep_wal()?;
     Ok(emptied.is_ok() && is_empty)
 }
 
 /// Makes a closed file an ordinary one, which any SQLite may write to and which the node next takes
 /// as it is. It is repaired first if it can be.
-pub fn unseal(path: &Path) -> Result<()> {
+pub fn remove_imprint(path: &Path) -> Result<()> {
     match repair(path) {
         Ok(()) | Err(Error::Damaged(_)) => {}
         Err(error) => return Err(error),
@@ -116,15 +116,15 @@ pub fn unseal(path: &Path) -> Result<()> {
         return Err(Error::Storage("another program is reading data.db".into()));
     }
     if let Some(mut header) = header(Some(&main))?.map(<[u8]>::to_vec) {
-        seal::remove(&mut header);
+        imprint::remove(&mut header);
         main.file().write_all_at(&header, 0)?;
     }
     main.sync()?;
-    Ok(fence::remove(path)?)
+    Ok(lockout::remove(path)?)
 }
 
 pub(super) fn header(main: Option<&Mapped>) -> io::Result<Option<&[u8]>> {
-    Ok(main.map(|main| main.bytes(0, seal::HEADER_BYTES)).transpose()?.flatten())
+    Ok(main.map(|main| main.bytes(0, imprint::HEADER_BYTES)).transpose()?.flatten())
 }
 
 /// Gives `None` if there is no file with a write-ahead log at `path` yet.
@@ -135,25 +135,25 @@ pub fn lock_and_repair(
 ) -> Result<Option<Repaired>> {
     let (main, folder) = (if_there(Mapped::open(path))?, Folder::of(path));
     let header = header(main.as_ref())?;
-    let page_size = header.and_then(seal::page_size_in_wal_mode);
+    let page_size = header.and_then(imprint::page_size_in_wal_mode);
     let has_journals = header.is_some() && !folder.list()?.is_empty();
     let Some(main) = main.as_ref().filter(|_| has_journals || page_size.is_some()) else {
         folder.remove()?;
-        fence::remove(path)?;
+        lockout::remove(path)?;
         return Ok(None);
     };
-    let fence = Fence::lock(path)?;
-    main.guard().resume(header.is_some_and(seal::is_guarded));
+    let lockout = Lockout::lock(path)?;
+    main.guard().resume(header.is_some_and(imprint::is_guarded));
     if has_journals {
-        fence.raise()?;
+        lockout.raise()?;
     } else if purpose == Purpose::Write {
-        fence.provide_wal()?;
+        lockout.provide_wal()?;
     }
-    match bring_back(path, main, &fence, page_size, purpose, &mut scan) {
+    match bring_back(path, main, &lockout, page_size, purpose, &mut scan) {
         Ok(unsynced) => {
-            Ok(Some(Repaired { fence, unsynced, is_unchecked: scan == PageScan::Recent }))
+            Ok(Some(Repaired { lockout, unsynced, is_unchecked: scan == PageScan::Recent }))
         }
-        Err(error @ Error::Damaged(_)) => fence.raise().map_err(Error::from).and(Err(error)),
+        Err(error @ Error::Damaged(_)) => lockout.raise().map_err(Error::from).and(Err(error)),
         Err(error) => Err(error),
     }
 }
@@ -162,7 +162,7 @@ pub fn lock_and_repair(
 fn bring_back(
     path: &Path,
     main: &Mapped,
-    fence: &Fence,
+    lockout: &Lockout,
     size: Option<usize>,
     purpose: Purpose,
     scan: &mut PageScan,
@@ -201,24 +201,25 @@ fn bring_back(
         let frames = if with_wal { &frames[..] } else { &[] };
         if mended { &journalled } else { &found }.with(frames, &in_wal)
     };
-    let unsealed = || unsealed_choice(wal.as_ref(), &frames, &records, &found, &journalled);
+    let bare = || choice_without_imprint(wal.as_ref(), &frames, &records, &found, &journalled);
     let choice = newest_whole(|choice| state(choice).verdict())
-        .or_else(|| unsealed().filter(|choice| state(*choice).verdict() == Verdict::Unsealed));
+        .or_else(|| bare().filter(|choice| state(*choice).verdict() == Verdict::NoImprint));
     if let Some(last) = assumed.iter().rposition(|it| *it != 0) {
         // Another state may be whole and newer, and only seem broken for what was assumed.
         let in_wal = frames.iter().rfind(|frame| frame.page == 1).map(|frame| frame.bytes);
         let firsts = [found.first.as_deref(), journalled.first.as_deref(), in_wal];
         let is_proved = |state: State| {
             let is_newest = |commits: u32| {
-                let is_later = |first| seal::commits(first).wrapping_sub(commits).cast_signed() > 0;
+                let is_later =
+                    |first| imprint::commits(first).wrapping_sub(commits).cast_signed() > 0;
                 !firsts.into_iter().flatten().any(is_later)
             };
             matches!(state.verdict(), Verdict::Whole(commits) if is_newest(commits))
-                && state.first.is_some_and(|first| last <= seal::pages(&first) as usize)
+                && state.first.is_some_and(|first| last <= imprint::pages(&first) as usize)
         };
         if !lost.is_empty() || !choice.is_some_and(|it| it.mended && is_proved(state(it))) {
             *scan = PageScan::All;
-            return bring_back(path, main, fence, size, purpose, scan);
+            return bring_back(path, main, lockout, size, purpose, scan);
         }
     } else {
         *scan = PageScan::All;
@@ -236,9 +237,9 @@ fn bring_back(
                 main.file().write_all_at(&copy, at)?;
             }
         }
-        return bring_back(path, main, fence, size, purpose, scan);
+        return bring_back(path, main, lockout, size, purpose, scan);
     }
-    let (mut choice, has_readers) = (choice.ok_or_else(broken)?, fence.has_readers()?);
+    let (mut choice, has_readers) = (choice.ok_or_else(broken)?, lockout.has_readers()?);
     let as_it_is = Choice { mended: false, with_wal: true };
     if has_readers
         && let (best, shown) = (state(choice), state(as_it_is))
@@ -251,9 +252,9 @@ fn bring_back(
     }
     let (latest, kept) = (state(choice), if choice.with_wal { frames.len() } else { 0 });
     let first = latest.first.as_deref().ok_or_else(broken)?;
-    if fence.frames_shown() as usize > kept && seal::is_sealed(first) {
+    if lockout.frames_shown() as usize > kept && imprint::is_imprinted(first) {
         Drain::of(path).note_setback();
-        if fence.stop_readers()? {
+        if lockout.stop_readers()? {
             commit_hidden(
                 path,
                 wal.as_ref().zip(frames[..kept].last()),
@@ -262,10 +263,10 @@ fn bring_back(
                 &latest,
                 &[],
             )?;
-            fence.forget_index()?;
-            return bring_back(path, main, fence, size, purpose, scan);
+            lockout.forget_index()?;
+            return bring_back(path, main, lockout, size, purpose, scan);
         }
-        fence.forget_index()?;
+        lockout.forget_index()?;
     }
 
     let mut in_frames = vec![false; hashes.len()];
@@ -275,7 +276,7 @@ fn bring_back(
     let is_wrong = |page: &u32| !in_frames[*page as usize] && found.get(*page) != latest.get(*page);
     let wrong: Vec<_> = named.iter().map(|(page, _)| *page).filter(is_wrong).collect();
     let is_rewritten = !wrong.is_empty() || kept < frames.len();
-    let has_stopped_readers = is_rewritten && fence.stop_readers()?;
+    let has_stopped_readers = is_rewritten && lockout.stop_readers()?;
     for lot in wrong.chunks(MEND_BYTES / page_size) {
         let pages = mended(Some(main), lot, &records, &hashes, page_size)?.ok_or_else(broken)?;
         second_names::set_needs_wal(main, true)?;
@@ -289,7 +290,7 @@ fn bring_back(
     if !wrong.is_empty() {
         tracing::info!(pages = wrong.len(), "mended data.db, whose last writes were lost");
     }
-    let len = u64::from(seal::pages(first)) * page_size as u64;
+    let len = u64::from(imprint::pages(first)) * page_size as u64;
     if kept == 0 && main.file().metadata()?.len() < len {
         // It lacks its last page, and no log says so. Readers then take the first page from the file.
         second_names::set_needs_wal(main, !has_readers)?;
@@ -302,16 +303,16 @@ fn bring_back(
         latest: &latest.checksums,
         frames: &in_wal[..kept],
         pages: &frames[..kept].iter().map(|frame| frame.page).collect::<Vec<_>>(),
-        len: seal::pages(first),
-        commits: seal::commits(first),
+        len: imprint::pages(first),
+        commits: imprint::commits(first),
     });
-    main.checksums().is_hidden.store(seal::is_hidden(first), Relaxed);
+    main.checksums().is_hidden.store(imprint::is_hidden(first), Relaxed);
     if let Some(wal) = wal_file.as_ref().filter(|_| kept < frames.len()) {
         wal.shrink(0, || wal.file().set_len(main.guard().is_on().into()))?;
         wal.file().sync_data()?;
     }
     if kept < frames.len() || has_stopped_readers {
-        fence.forget_index()?;
+        lockout.forget_index()?;
     }
     if purpose == Purpose::Read {
         return Ok(Vec::new());
@@ -321,8 +322,8 @@ fn bring_back(
     if let Some((file, wal)) = wal_file.as_ref().zip(wal.as_ref()).filter(|_| kept > 0) {
         write_wal_again(file, wal.offset(kept as u32))?;
     }
-    if fence.is_up() || kept > 0 {
-        fence.forget_index()?;
+    if lockout.is_up() || kept > 0 {
+        lockout.forget_index()?;
     }
     if journals.is_empty() || choice.mended && journalled.verdict() != Verdict::Broken {
         return Ok(named.into_iter().map(|(page, _)| page).collect());
@@ -360,11 +361,16 @@ pub(super) fn commit_hidden(
     state: &State,
     changed: &[(u32, Vec<u8>)],
 ) -> io::Result<()> {
-    let (path, pages, mut page) = (beside(path, "-wal"), seal::pages(first), first.to_vec());
+    let (path, pages, mut page) = (beside(path, "-wal"), imprint::pages(first), first.to_vec());
     let mut state = state.clone();
     changed.iter().for_each(|(page, bytes)| state.set(*page, checksum(bytes)));
     let total = checksums::total(&state.checksums, pages, first.len());
-    seal::put(&mut page, total, seal::commits(first).wrapping_add(1), seal::UNKNOWN_VERSION);
+    imprint::put(
+        &mut page,
+        total,
+        imprint::commits(first).wrapping_add(1),
+        imprint::UNKNOWN_VERSION,
+    );
     File::options().create(true).append(true).open(&path)?;
     let (file, mut frame) = (Mapped::open(&path)?, Vec::new());
     let mut fresh = None;
@@ -396,8 +402,8 @@ pub(super) fn newest_whole(verdict: impl Fn(Choice) -> Verdict) -> Option<Choice
     best.map(|(choice, _)| choice)
 }
 
-/// For a file that has no seal yet, the journals say how the log stands to them.
-fn unsealed_choice(
+/// For a file that has no imprint yet, the journals say how the log stands to them.
+fn choice_without_imprint(
     wal: Option<&Wal<'_>>,
     frames: &[Frame<'_>],
     records: &[Record<'_>],

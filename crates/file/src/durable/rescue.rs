@@ -17,10 +17,10 @@ use super::remnants::link;
 use super::repair::{Choice, Record, last_hashes, newest_whole, patches};
 use super::state::{State, Verdict};
 use super::wal::{Frame, Wal, beside};
-use super::{fence, patch, saved_checksums};
+use super::{lockout, patch, saved_checksums};
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::{Checksum, LOCK_BYTE, checksum, from_hash};
-use crate::integrity::seal;
+use crate::integrity::imprint;
 use crate::{Error, Result};
 
 pub(super) const INDEX_LEAF: u8 = 10;
@@ -38,14 +38,14 @@ pub enum Rescued {
 }
 
 /// Writes an ordinary SQLite file at `copy`, from the node's file at `path` and those beside it. Gives
-/// `None`, having done nothing, if that has no seal or a running node serves it. If it `keeps_damage`,
+/// `None`, having done nothing, if that has no imprint or a running node serves it. If it `keeps_damage`,
 /// the copy is [`Rescued::Unproved`].
 pub fn rescue(path: &Path, copy: &Path, keeps_damage: bool) -> Result<Option<Rescued>> {
-    let (mut file, mut header) = (File::open(path)?, [0; seal::HEADER_BYTES]);
-    let is_sealed = file.read_exact_at(&mut header, 0).is_ok()
-        && seal::is_first_page(&header)
-        && seal::is_sealed(&header);
-    if !is_sealed || fence::is_served(&file)? {
+    let (mut file, mut header) = (File::open(path)?, [0; imprint::HEADER_BYTES]);
+    let is_imprinted = file.read_exact_at(&mut header, 0).is_ok()
+        && imprint::is_first_page(&header)
+        && imprint::is_imprinted(&header);
+    if !is_imprinted || lockout::is_served(&file)? {
         return Ok(None);
     }
     let size = Some(header::get(&header, header::PAGE_SIZE) as usize)
@@ -55,7 +55,7 @@ pub fn rescue(path: &Path, copy: &Path, keeps_damage: bool) -> Result<Option<Res
     let path = &fs::canonicalize(path)?;
     let original = if_there(File::open(beside(path, "-wal")))?;
     let is_bare = original.is_none() && Folder::of(path).list()?.is_empty();
-    if is_bare && seal::needs_wal(&header) && !keeps_damage {
+    if is_bare && imprint::needs_wal(&header) && !keeps_damage {
         let why = "its node had not closed it, and its latest writes are in a data.db-wal that is not \
                    beside it. Import it from the node's directory, or pass --ignore-checksum to take \
                    the older rows that it holds";
@@ -99,7 +99,7 @@ fn rebuild(
         let choice = newest_whole(|choice| state(base, choice).verdict())?;
         Some((choice, state(base, choice)))
     });
-    let own_commits = found.first.as_deref().map_or(0, seal::commits);
+    let own_commits = found.first.as_deref().map_or(0, imprint::commits);
     let proof = proofs.max_by_key(|(_, state)| match state.verdict() {
         Verdict::Whole(commits) => commits.wrapping_sub(own_commits).cast_signed(),
         _ => i32::MIN,
@@ -108,7 +108,7 @@ fn rebuild(
     let (choice, latest) = proof.unwrap_or_else(|| (everything, state(&found, everything)));
 
     let first = latest.first.as_deref().ok_or_else(|| Error::Damaged("it is cut short".into()))?;
-    let len = (seal::pages(first) as usize).clamp(1, latest.checksums.len()) * size;
+    let len = (imprint::pages(first) as usize).clamp(1, latest.checksums.len()) * size;
     main.shrink(len, || main.file().set_len(len as u64))?;
     let mut map = map(main.file())?;
     let mut pages: Vec<_> = map.chunks_exact_mut(size).collect();
@@ -123,7 +123,7 @@ fn rebuild(
         true => Rescued::Proved { skipped_pages: skip_wrong_pages(&mut pages, &latest) },
         false => Rescued::Unproved,
     };
-    seal::remove(pages[0]);
+    imprint::remove(pages[0]);
     Ok(rescued)
 }
 
@@ -153,7 +153,7 @@ fn map(copy: &File) -> io::Result<MmapMut> {
     unsafe { MmapMut::map_mut(copy) }
 }
 
-/// Gives their count. The seal has proved the first page.
+/// Gives their count. The imprint has proved the first page.
 fn skip_wrong_pages(pages: &mut [&mut [u8]], right: &State) -> usize {
     let size = pages[0].len();
     let is_wrong = |page: &u32| {

@@ -1,8 +1,8 @@
 //! The pages' checksums in a file of their own.
 //!
-//! The seal shows that some page is wrong, and these show which. So a start need not read the pages
+//! The imprint shows that some page is wrong, and these show which. So a start need not read the pages
 //! that no journal names, and a [rescue](super::rescue) can leave out the wrong ones. Both believe
-//! them only if they add up to the seal.
+//! them only if they add up to the imprint.
 //!
 //! The file has each page's checksum, little-endian, from page 1 on.
 
@@ -17,7 +17,7 @@ use crate::integrity::checksums::Checksum;
 /// Takes them from the first page on. A failure costs only the rescue and a quick start, so it stops nothing.
 pub(super) fn save(path: &Path, checksums: &[Checksum]) {
     let bytes: Vec<_> = checksums.iter().flat_map(|it| it.to_le_bytes()).collect();
-    // The first page's changes with each commit, and the seal does without it.
+    // The first page's changes with each commit, and the imprint does without it.
     let is_saved = fs::read(path).is_ok_and(|saved| saved.get(4..) == bytes.get(4..));
     if bytes.is_empty() || is_saved {
         return;

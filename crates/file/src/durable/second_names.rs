@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 
 use super::parking::Parked;
 use crate::file::mapped::Mapped;
-use crate::integrity::seal;
+use crate::integrity::imprint;
 
 /// Of one database.
 #[derive(Default)]
@@ -75,7 +75,7 @@ pub(crate) fn on_copied_all(main: &Mapped) -> io::Result<bool> {
 pub(super) fn turn_on(main: &Mapped) -> io::Result<()> {
     main.guard().is_on.store(true, SeqCst);
     main.guard().is_live.store(true, SeqCst);
-    let header = || main.bytes(0, seal::HEADER_BYTES).map(|it| it.map(<[u8]>::to_vec));
+    let header = || main.bytes(0, imprint::HEADER_BYTES).map(|it| it.map(<[u8]>::to_vec));
     let found = header()?;
     set_needs_wal(main, true)?;
     // Or a power cut could leave the old header before torn pages.
@@ -87,20 +87,22 @@ pub(crate) fn set_needs_wal(main: &Mapped, needs_wal: bool) -> io::Result<()> {
     if !main.guard().is_on() {
         return Ok(());
     }
-    let (_writing, mut found) = (main.checksums().writing.lock(), [0; seal::HEADER_BYTES]);
+    let (_writing, mut found) = (main.checksums().writing.lock(), [0; imprint::HEADER_BYTES]);
     main.file().read_exact_at(&mut found, 0)?;
     let mut header = found;
-    if seal::is_sealed(&header) {
-        seal::set_needs_wal(&mut header, needs_wal);
+    if imprint::is_imprinted(&header) {
+        imprint::set_needs_wal(&mut header, needs_wal);
     }
     if header == found { Ok(()) } else { main.file().write_all_at(&header, 0) }
 }
 
 /// What a guarded file gets in place of this page, if it is the first.
 pub(crate) fn guarded_copy(main: &Mapped, page: &[u8]) -> Option<Vec<u8>> {
-    (main.guard().is_on() && seal::is_first_page(page) && seal::is_sealed(page)).then(|| {
-        let mut copy = page.to_vec();
-        seal::set_needs_wal(&mut copy, true);
-        copy
-    })
+    (main.guard().is_on() && imprint::is_first_page(page) && imprint::is_imprinted(page)).then(
+        || {
+            let mut copy = page.to_vec();
+            imprint::set_needs_wal(&mut copy, true);
+            copy
+        },
+    )
 }

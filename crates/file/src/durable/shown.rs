@@ -13,7 +13,7 @@ use super::unshown::Stage;
 use super::wal::{FRAME_HEADER, Wal};
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::{Shown, checksum};
-use crate::integrity::seal;
+use crate::integrity::imprint;
 
 /// The pages that each reader keeps. Any page has one place among those of its kind. Leaves are seldom read
 /// again, and would push out the inner pages.
@@ -89,7 +89,7 @@ impl ShownCommit<'_> {
             let out = &mut bytes[place * *size..][..*size];
             (file.copy(at, out) && checksum(out) == expected).then_some(())?;
             if page == 1 {
-                seal::remove(out);
+                imprint::remove(out);
             }
         }
         checksums.still_has(shown).then(|| kept[place] = (page, shown.commit))

@@ -10,8 +10,8 @@ use std::path::Path;
 
 use meshrow_pages::{LOCK_BYTE, LoosePage, header};
 
-use super::fence::Fence;
 use super::journal::{self, Folder, if_there};
+use super::lockout::Lockout;
 use super::remnants::link;
 use super::repair::{self, Choice, last_hashes, newest_whole, patches};
 use super::rescue::INDEX_LEAF;
@@ -21,7 +21,7 @@ use super::{patch, saved_checksums};
 use crate::Result;
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::checksum;
-use crate::integrity::seal;
+use crate::integrity::imprint;
 
 /// With more wrong pages than fit in this, the file is given up.
 const MOST_BYTES: usize = 64 << 20;
@@ -32,10 +32,10 @@ pub fn replace_spare_pages(path: &Path) -> Result<usize> {
     let (Some(main), folder) = (if_there(Mapped::open(path))?, Folder::of(path)) else {
         return Ok(0);
     };
-    let Some(size) = repair::header(Some(&main))?.and_then(seal::page_size_in_wal_mode) else {
+    let Some(size) = repair::header(Some(&main))?.and_then(imprint::page_size_in_wal_mode) else {
         return Ok(0);
     };
-    let fence = Fence::lock(path)?;
+    let lockout = Lockout::lock(path)?;
     let journals = folder.list()?.into_iter().map(|number| repair::map(&folder.path(number)));
     let (journals, mut records) = (journals.collect::<io::Result<Vec<_>>>()?, Vec::new());
     for journal in &journals {
@@ -53,12 +53,13 @@ pub fn replace_spare_pages(path: &Path) -> Result<usize> {
     let state = |choice: Choice| choice.lead_from(&saved, (&records, &hashes), (&frames, &in_wal));
     let Some(choice) = newest_whole(|choice| state(choice).verdict()) else { return Ok(0) };
     let (right, frames) = (state(choice), if choice.with_wal { &frames[..] } else { &[] });
-    let mut first = seal::unguarded(right.first.as_ref().expect("it is whole"));
+    let mut first = imprint::unguarded(right.first.as_ref().expect("it is whole"));
 
     let file = main.bytes(0, main.file().metadata()?.len() as usize)?.unwrap_or_default();
     let in_file = |page: u32| file.get((page as usize - 1) * size..page as usize * size);
     let in_frames = BTreeMap::from_iter(frames.iter().map(|frame| (frame.page, frame.bytes)));
-    let numbers = (2..=seal::pages(&first)).filter(|page| (*page as usize - 1) * size != LOCK_BYTE);
+    let numbers =
+        (2..=imprint::pages(&first)).filter(|page| (*page as usize - 1) * size != LOCK_BYTE);
     let differs =
         |page: &u32| !in_frames.contains_key(page) && found.get(*page) != right.get(*page);
     if numbers.clone().filter(differs).count() > MOST_BYTES / size {
@@ -83,7 +84,7 @@ pub fn replace_spare_pages(path: &Path) -> Result<usize> {
     if wrong.is_empty() || !is_plain {
         return Ok(0);
     }
-    let Some(Survey { is_used, spoilt_roots }) = survey(&sound, seal::pages(&first)) else {
+    let Some(Survey { is_used, spoilt_roots }) = survey(&sound, imprint::pages(&first)) else {
         return Ok(0);
     };
 
@@ -91,11 +92,11 @@ pub fn replace_spare_pages(path: &Path) -> Result<usize> {
     changed.extend(spoilt_roots.into_iter().map(|root| (root, empty_index(size))));
     let free = Vec::from_iter(numbers.filter(|page| !is_used[*page as usize]));
     changed.extend(list_as_free(&free, &mut first));
-    fence.raise()?;
-    fence.stop_readers()?;
+    lockout.raise()?;
+    lockout.stop_readers()?;
     let (last, changed) = (wal.as_ref().zip(frames.last()), Vec::from_iter(changed));
     repair::commit_hidden(path, last, frames.len(), &first, &right, &changed)?;
-    fence.forget_index()?;
+    lockout.forget_index()?;
     Ok(wrong.len())
 }
 

@@ -1,4 +1,4 @@
-//! A state that the file could be brought to, and whether its seal shows it to be one whole commit.
+//! A state that the file could be brought to, and whether its imprint shows it to be one whole commit.
 
 use std::io;
 use std::num::NonZero;
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::wal::Frame;
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::{self, Checksum, checksum};
-use crate::integrity::seal;
+use crate::integrity::imprint;
 
 /// A scan of a smaller file is not worth a thread.
 const PAGES_PER_THREAD: usize = 16_384;
@@ -31,8 +31,8 @@ pub(super) struct State {
 pub(super) enum Verdict {
     /// It is exactly the commit with this number.
     Whole(u32),
-    /// It has no seal, as in a backup or a file of an earlier release.
-    Unsealed,
+    /// It has no imprint, as in a backup or a file of an earlier release.
+    NoImprint,
     Broken,
 }
 
@@ -95,10 +95,10 @@ impl State {
         Ok((Self::of_file(checksums, bytes.get(..page_size).map(<[u8]>::to_vec)), lost))
     }
 
-    /// A sealed file may lack its last page, if that is all zeros.
+    /// An imprinted file may lack its last page, if that is all zeros.
     pub fn of_file(mut checksums: Vec<Checksum>, first: Option<Vec<u8>>) -> Self {
-        let sealed = first.as_ref().filter(|first| seal::is_sealed(first));
-        checksums.extend(sealed.map(|first| checksum(&vec![0; first.len()])));
+        let imprinted = first.as_ref().filter(|first| imprint::is_imprinted(first));
+        checksums.extend(imprinted.map(|first| checksum(&vec![0; first.len()])));
         Self { checksums, first }
     }
 
@@ -121,11 +121,11 @@ impl State {
 
     pub fn verdict(&self) -> Verdict {
         let Some(first) = &self.first else { return Verdict::Broken };
-        let len = seal::pages(first);
+        let len = imprint::pages(first);
         let total = || checksums::total(&self.checksums, len, first.len());
         match (len as usize) < self.checksums.len() {
-            true if !seal::is_sealed(first) => Verdict::Unsealed,
-            true if seal::matches(first, total()) => Verdict::Whole(seal::commits(first)),
+            true if !imprint::is_imprinted(first) => Verdict::NoImprint,
+            true if imprint::matches(first, total()) => Verdict::Whole(imprint::commits(first)),
             _ => Verdict::Broken,
         }
     }

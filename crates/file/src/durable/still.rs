@@ -20,7 +20,7 @@ use super::state::ask_for;
 use crate::file::cold::Passage;
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::{Checksum, Checksums, checksum};
-use crate::integrity::{alarm, seal};
+use crate::integrity::{alarm, imprint};
 use crate::{Error, Result};
 
 const WRITE_BYTES: usize = 256 << 10;
@@ -111,7 +111,7 @@ impl PageSnapshot {
     }
 
     /// Fills `out` with whole pages, from the one at `offset`. They are those of a file with no
-    /// seal. One that does not match its checksum gives [`io::ErrorKind::InvalidData`].
+    /// imprint. One that does not match its checksum gives [`io::ErrorKind::InvalidData`].
     pub fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         if let Some(mut passage) = self.passage.as_ref().and_then(Mutex::try_lock) {
             passage.before_read(offset as usize..offset as usize + out.len());
@@ -136,7 +136,7 @@ impl PageSnapshot {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
             if page == 1 {
-                seal::remove(bytes);
+                imprint::remove(bytes);
             }
         }
         Ok(())

@@ -18,7 +18,7 @@ use super::index::{Index, WriteLock};
 use super::wal::{FRAME_HEADER, Wal};
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::Shown;
-use crate::integrity::seal;
+use crate::integrity::imprint;
 use crate::{Error, Result};
 
 /// Where commits go.
@@ -91,9 +91,9 @@ pub(super) struct Ended {
     /// Its first frame, and the checksum of the one before.
     pub start: (u32, [u32; 2]),
     pub drafts: Drafts,
-    /// The first page, with no seal. Its frame follows the drafts.
+    /// The first page, with no imprint. Its frame follows the drafts.
     pub first: Box<[u8]>,
-    /// The checksums before and after that frame, which the seal leaves as they are.
+    /// The checksums before and after that frame, which the imprint leaves as they are.
     pub sums: [[u32; 2]; 2],
     /// The number of its commit, and of the last that was not empty.
     pub number: u32,
@@ -144,7 +144,7 @@ impl Unshown {
         let (Stage { main, wal: file, frames, .. }, batch) = (&*self.stage, &*self.batch);
         let (wal, checksums) = (Wal::open(file)?.ok_or_else(wal_changed)?, main.checksums());
         let (mut first, [mut sum, end_sum]) = (batch.first.clone(), batch.sums);
-        let (len, place) = (seal::pages(&first), wal.offset(batch.end() - 1));
+        let (len, place) = (imprint::pages(&first), wal.offset(batch.end() - 1));
         let pages = Vec::from_iter(batch.drafts.list.iter().map(|it| it.page).chain([1]));
         if !Index::of(&self.stage.file.lock())?.ends_with(batch.start.0, batch.start.1)? {
             return Err(wal_changed());

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{major, minor};
 
-use super::fence;
+use super::lockout;
 use super::places::Place;
 use crate::file::BUSY_WAIT;
 use crate::{Error, Result};
@@ -90,7 +90,7 @@ fn holders(file: &File, companions: &[(u64, u64)]) -> Result<Vec<u32>> {
             .collect()
     };
     let with_wal = Vec::from_iter(companions.iter().flat_map(listed));
-    let all = listed(&id(file.metadata()?)).into_iter().chain(fence::holder(file)?);
+    let all = listed(&id(file.metadata()?)).into_iter().chain(lockout::holder(file)?);
     Ok(all.filter(|pid| *pid == 0 || !with_wal.contains(pid)).collect())
 }
 

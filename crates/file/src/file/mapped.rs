@@ -51,11 +51,11 @@ struct Shared {
 /// Of a database.
 #[derive(Default)]
 pub struct Locks {
-    /// Whether it has a [`Fence`](crate::durable::Fence).
+    /// Whether it has a [`Lockout`](crate::durable::Lockout).
     pub claimed: AtomicBool,
-    /// Whether an [`Admission`](crate::Admission) keeps that fence's locks after it.
+    /// Whether an [`Admission`](crate::Admission) keeps that lockout's locks after it.
     pub is_kept: AtomicBool,
-    /// Whether the fence holds the write and checkpoint locks, for the process's connections to borrow.
+    /// Whether the lockout holds the write and checkpoint locks, for the process's connections to borrow.
     pub lends: AtomicBool,
     /// Whether each of those two is borrowed.
     pub borrowed: [AtomicBool; 2],

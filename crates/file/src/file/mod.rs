@@ -73,7 +73,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, OptionalExtension, ffi};
 
 use crate::durable::if_there;
-use crate::integrity::seal;
+use crate::integrity::imprint;
 use crate::{Error, Result, durable};
 
 /// "MROW".
@@ -109,8 +109,8 @@ pub fn keep_temporary_files_in(dir: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
-/// Has `fill` make an empty file into a sealed database, and only then puts that at `path`. Until its
-/// first seal, another program could write to it.
+/// Has `fill` make an empty file into an imprinted database, and only then puts that at `path`. Until its
+/// first imprint, another program could write to it.
 pub fn create(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
     let folder = durable::beside(path, "-new");
     let draft = folder.join("data.db");
@@ -129,8 +129,8 @@ pub fn create(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()>
 /// Whether a SQLite file with this header is some other program's. A new file of Meshrow's has one blank
 /// page until its first checkpoint.
 pub(crate) fn is_foreign(header: &[u8]) -> bool {
-    let is_new = seal::page_size_in_wal_mode(header) == Some(PAGE_BYTES as usize)
-        && seal::pages(header) <= 1;
+    let is_new = imprint::page_size_in_wal_mode(header) == Some(PAGE_BYTES as usize)
+        && imprint::pages(header) <= 1;
     !is_new && header[68..72] != APPLICATION_ID.to_be_bytes()
 }
 
@@ -187,7 +187,7 @@ pub fn set_up_for_batches(conn: &Connection) -> Result<()> {
     Ok(conn.execute_batch("PRAGMA cache_spill = -32768; PRAGMA foreign_keys = OFF")?)
 }
 
-/// The seal can be made only once a commit's other pages are written. When none is left to write,
+/// The imprint can be made only once a commit's other pages are written. When none is left to write,
 /// SQLite ends the commit with the first page.
 #[allow(unsafe_code)]
 fn end_commits_with_first_page(conn: &mut Connection) -> Result<()> {
@@ -201,7 +201,7 @@ fn end_commits_with_first_page(conn: &mut Connection) -> Result<()> {
     }))?)
 }
 
-/// Drops what another program's `ANALYZE` left in a file that had no seal. With it this node would
+/// Drops what another program's `ANALYZE` left in a file that had no imprint. With it this node would
 /// plan queries in its own way, and give some rows in another order.
 pub fn forget_statistics(conn: &Connection) -> Result<()> {
     let list = "SELECT group_concat('DROP TABLE ' || name, ';') FROM sqlite_schema
@@ -213,7 +213,7 @@ pub fn forget_statistics(conn: &Connection) -> Result<()> {
 }
 
 /// A read-only connection to one of the node's files. It checks the pages of a file that is open, and
-/// passes the fence of one that has only been repaired.
+/// passes the lockout of one that has only been repaired.
 pub fn open_to_read(path: &Path) -> Result<Connection> {
     vfs::connect(path, OpenFlags::SQLITE_OPEN_READ_ONLY)
 }

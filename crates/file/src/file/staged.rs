@@ -14,7 +14,7 @@ use crate::durable::Pages;
 use crate::file;
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::{Checksum, Checksums, checksum};
-use crate::integrity::seal;
+use crate::integrity::imprint;
 use crate::{Error, PageSnapshot, Result};
 
 /// For as long as this lives, each page that is read from the file is checked against what was
@@ -58,7 +58,7 @@ impl StagedFile {
     /// Takes the database's next pages.
     pub fn push(&mut self, pages: &[u8]) -> io::Result<()> {
         let (checksums, len) = (self.main.checksums(), self.len.load(SeqCst));
-        let in_header = || seal::page_size_in_wal_mode(pages.get(..seal::HEADER_BYTES)?);
+        let in_header = || imprint::page_size_in_wal_mode(pages.get(..imprint::HEADER_BYTES)?);
         let size = checksums.staged_page_size().or_else(in_header);
         let size = size.ok_or_else(|| io::Error::other("the image is not a node's database"))?;
         checksums.stage(size);
@@ -80,10 +80,10 @@ impl StagedFile {
         PageSnapshot::of_scratch(&conn, &self.path, scratch)
     }
 
-    /// Frees the disk of the pages that `fork` has replaced, so that the two take the room of one
-    /// file. From now on this one may be read only through that fork.
-    pub fn yield_to(&self, fork: &dyn Pages) -> Result<()> {
-        let (mut replaced, size) = (fork.written(), fork.page_bytes());
+    /// Frees the disk of the pages that `shadow` has replaced, so that the two take the room of one
+    /// file. From now on this one may be read only through that shadow.
+    pub fn yield_to(&self, shadow: &dyn Pages) -> Result<()> {
+        let (mut replaced, size) = (shadow.written(), shadow.page_bytes());
         replaced.retain(|page| *page > 1);
         replaced.sort_unstable();
         for run in replaced.chunk_by(|a, b| a + 1 == *b) {

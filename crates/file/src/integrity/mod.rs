@@ -2,6 +2,6 @@
 
 pub mod alarm;
 pub(crate) mod checksums;
-pub mod seal;
+pub mod imprint;
 pub mod structure;
 pub mod unreadable;

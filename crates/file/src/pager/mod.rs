@@ -26,7 +26,7 @@ pub use self::sql::connect;
 use crate::Error;
 use crate::durable::{Unshown, to_io};
 use crate::integrity::checksums::is_lock_page;
-use crate::integrity::seal;
+use crate::integrity::imprint;
 
 pub type Shared = Joint<Pager>;
 
@@ -127,13 +127,15 @@ impl Pager {
         self.base.begin()?;
         self.review_signposts();
         (self.state, self.version) = (state, Some(self.base.version()));
-        (self.old_len, self.old_schema_changes) = (seal::pages(&self.first), self.schema_changes);
+        (self.old_len, self.old_schema_changes) =
+            (imprint::pages(&self.first), self.schema_changes);
         Ok(())
     }
 
     /// Drops those of the pages that commits have changed past the pager.
     fn review_signposts(&mut self) {
-        let (now, len) = ((self.base.last_change(), self.schema_changes), seal::pages(&self.first));
+        let (now, len) =
+            ((self.base.last_change(), self.schema_changes), imprint::pages(&self.first));
         match std::mem::replace(&mut self.signposted, now) {
             then @ (Some(_), _) if then == now => {}
             // An install may put pages straight into the file, but it counts as a change of schema.
@@ -153,7 +155,7 @@ impl Pager {
             self.base.read(1, &mut first)?;
             // SQLite then looks for no write-ahead log.
             first[VERSIONS].fill(1);
-            seal::set_changes(&mut first, seal::changes(&self.first));
+            imprint::set_changes(&mut first, imprint::changes(&self.first));
             self.set_first(&first);
             (self.version, self.sql.is_stale) = (version, true);
         }
@@ -218,8 +220,8 @@ impl Pager {
         if self.is_torn || self.desk.has_failed {
             return Err(io::Error::other("a batch that failed halfway cannot be committed"));
         }
-        // SQLite does not write a new page that it has freed again, but the seal covers it.
-        for page in self.old_len + 1..=seal::pages(&self.first) {
+        // SQLite does not write a new page that it has freed again, but the imprint covers it.
+        for page in self.old_len + 1..=imprint::pages(&self.first) {
             let is_written = self.desk.has_changed(page) || self.base.has_written(page);
             if !is_written && !is_lock_page(page, self.size) {
                 self.page_mut(page, false)?.fill(0);

@@ -13,7 +13,7 @@ use super::journal::Journal;
 use super::{Pager, Shared, State};
 use crate::Result;
 use crate::file::virtual_file::{self, Event, Lent, VirtualFile};
-use crate::integrity::seal;
+use crate::integrity::imprint;
 
 /// What the pager knows of its connection.
 #[derive(Default)]
@@ -86,7 +86,7 @@ impl Pager {
 impl VirtualFile for File {
     fn len(&self) -> u64 {
         let pager = self.pager.lock();
-        u64::from(seal::pages(&pager.first).max(pager.sql.last_written)) * pager.size as u64
+        u64::from(imprint::pages(&pager.first).max(pager.sql.last_written)) * pager.size as u64
     }
 
     fn read(&mut self, at: u64, mut out: &mut [u8]) -> io::Result<()> {
@@ -145,8 +145,8 @@ impl VirtualFile for File {
             Event::BeginsToRead => {
                 pager.refresh()?;
                 if std::mem::take(&mut pager.sql.is_stale) {
-                    let changes = seal::changes(&pager.first).wrapping_add(1);
-                    seal::set_changes(&mut pager.first, changes);
+                    let changes = imprint::changes(&pager.first).wrapping_add(1);
+                    imprint::set_changes(&mut pager.first, changes);
                 }
                 pager.sql.is_reading = true;
             }

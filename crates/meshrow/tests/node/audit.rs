@@ -49,7 +49,7 @@ fn damage(fleet: &TestFleet, nodes: &[usize], sql: &str) {
     let paths = Vec::from_iter(nodes.iter().map(|at| fleet.n(*at).status()["db_path"].clone()));
     for (index, path) in nodes.iter().zip(&paths) {
         fleet.stop(&format!("n{index}")).unwrap();
-        meshrow_store::unseal(path.as_str().unwrap().as_ref()).unwrap();
+        meshrow_store::remove_imprint(path.as_str().unwrap().as_ref()).unwrap();
         rusqlite::Connection::open(path.as_str().unwrap()).unwrap().execute_batch(sql).unwrap();
     }
     let names = Vec::from_iter(nodes.iter().map(|index| format!("n{index}"))).join(",");

@@ -107,7 +107,7 @@ fn an_empty_node_writes_a_snapshot_once_and_may_be_killed_at_any_point() {
         let copy = folder.path().join("data.db");
         std::fs::copy(db_path(&fleet, "n1"), &copy).unwrap();
         std::fs::copy(&wal, copy.with_extension("db-wal")).unwrap();
-        meshrow_store::unseal(&copy).unwrap();
+        meshrow_store::remove_imprint(&copy).unwrap();
         let file = Connection::open(copy).unwrap();
         let check = file.query_row("PRAGMA integrity_check", [], |row| row.get(0));
         assert_eq!(check, Ok("ok".to_owned()));

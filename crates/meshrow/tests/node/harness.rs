@@ -85,7 +85,7 @@ impl TestFleet {
         let node = Http::new(&self.node(name).unwrap().http);
         let path = std::path::PathBuf::from(node.status()["db_path"].as_str().unwrap());
         self.stop(name).unwrap();
-        meshrow_store::unseal(&path).unwrap();
+        meshrow_store::remove_imprint(&path).unwrap();
         rusqlite::Connection::open(&path).unwrap().execute_batch(sql).unwrap();
         self.start(name).unwrap();
     }

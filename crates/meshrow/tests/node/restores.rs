@@ -47,7 +47,7 @@ fn a_restored_file_is_guarded_before_the_node_first_starts() {
 fn a_file_whose_rows_are_out_of_order_gives_way_to_the_backup_that_init_asks_for() {
     let temp = tempfile::tempdir().unwrap();
     let (dir, backup) = directory_and_backup(temp.path());
-    meshrow_store::unseal(&dir.join("data.db")).unwrap();
+    meshrow_store::remove_imprint(&dir.join("data.db")).unwrap();
     let reverse = "PRAGMA writable_schema = ON;
         UPDATE sqlite_schema SET sql = replace(sql, 'KEY', 'KEY DESC') WHERE name = 'items'";
     rusqlite::Connection::open(dir.join("data.db")).unwrap().execute_batch(reverse).unwrap();

@@ -181,7 +181,7 @@ async fn a_node_that_is_killed_during_its_vote_refuses_writes_until_it_knows() {
         let deadline = Instant::now() + Duration::from_secs(120);
         while outcome.is_err() {
             assert_eq!(state(outcome), "57000");
-            assert!(Instant::now() < deadline, "the fence never came down");
+            assert!(Instant::now() < deadline, "the barricade never came down");
             (outcome, was_refused) = (writer.batch_execute(raise).await, true);
         }
         raised += 1;

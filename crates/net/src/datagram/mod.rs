@@ -124,7 +124,7 @@ struct Incoming {
     path: Option<Path>,
 }
 
-/// Sealed datagrams that have not left yet.
+/// Encrypted datagrams that have not left yet.
 #[derive(Default)]
 struct Queue {
     ready: Vec<Addressed>,
@@ -194,7 +194,7 @@ impl Datagrams {
         Some(Session { datagrams: self, id, streamed: Arc::default(), is_outgoing: true })
     }
 
-    /// Offers a frame to its peer's session. What is sealed leaves at the next [`Self::flush`].
+    /// Offers a frame to its peer's session. What is encrypted leaves at the next [`Self::flush`].
     pub fn send(&self, to: Address, lane: Lane, frame: &Bytes) -> Fate {
         let (state, now) = (&mut *lock(&self.state), Instant::now());
         let Some(&id) = state.by_address.get(&to) else { return Fate::Diverted };

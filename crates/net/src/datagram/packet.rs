@@ -161,7 +161,7 @@ impl Cipher {
     }
 
     /// The datagram whose text is `head` and then `body`.
-    pub fn seal(&self, header: Header, head: &[u8], body: &[u8]) -> Vec<u8> {
+    pub fn encrypt(&self, header: Header, head: &[u8], body: &[u8]) -> Vec<u8> {
         let mut packet = Vec::with_capacity(HEADER + head.len() + body.len() + TAG);
         [&header.bytes(), head, body].iter().for_each(|part| packet.extend_from_slice(part));
         let (plain, text) = packet.split_at_mut(HEADER);
@@ -232,21 +232,21 @@ mod tests {
     #[test]
     fn a_datagram_opens_only_unchanged_and_under_its_own_key_and_number() {
         let (cipher, number) = (Cipher::new(&[1; 32]), (5 << NUMBER_BITS) + 3);
-        let sealed = cipher.seal(header(number), b"he", b"llo");
+        let encrypted = cipher.encrypt(header(number), b"he", b"llo");
         let open = |cipher: &Cipher, mut packet: Vec<u8>, expected| {
             let header = Header::read(&packet)?.near(expected);
             cipher.open(header, &mut packet).map(<[u8]>::to_vec)
         };
         for expected in [number - 250_000, number - 4, number, number + 250_000] {
-            assert_eq!(open(&cipher, sealed.clone(), expected).unwrap(), b"hello");
+            assert_eq!(open(&cipher, encrypted.clone(), expected).unwrap(), b"hello");
         }
-        assert_eq!(open(&cipher, sealed.clone(), number + (1 << NUMBER_BITS)), None);
-        assert_eq!(open(&Cipher::new(&[2; 32]), sealed.clone(), number), None);
-        for bit in 0..8 * sealed.len() {
-            let mut altered = sealed.clone();
+        assert_eq!(open(&cipher, encrypted.clone(), number + (1 << NUMBER_BITS)), None);
+        assert_eq!(open(&Cipher::new(&[2; 32]), encrypted.clone(), number), None);
+        for bit in 0..8 * encrypted.len() {
+            let mut altered = encrypted.clone();
             altered[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(open(&cipher, altered, number), None, "bit {bit}");
-            assert_eq!(open(&cipher, sealed[..bit / 8].to_vec(), number), None);
+            assert_eq!(open(&cipher, encrypted[..bit / 8].to_vec(), number), None);
         }
     }
 

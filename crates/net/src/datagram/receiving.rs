@@ -86,7 +86,7 @@ impl Receiving {
         let report = reports.then(|| {
             let answer =
                 Header { patient: true, kind: Kind::Report, session: self.peer_id, ..header };
-            self.cipher.seal(answer, &[], &self.watch.report(header.number, &self.seen))
+            self.cipher.encrypt(answer, &[], &self.watch.report(header.number, &self.seen))
         });
         let prefix = if header.shortened { &self.prefix[..] } else { &[] };
         let whole = |body: &[u8]| [prefix, body].concat().into();

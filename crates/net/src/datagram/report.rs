@@ -21,7 +21,7 @@ pub(super) const QUEUED: Duration = Duration::from_millis(10);
 /// The least time between two reports on a queue, and between two requests on a troubled path.
 pub(super) const REPORT_GAP: Duration = Duration::from_millis(20);
 /// A queue counts only if it holds up all that is sent for this long. A sender that was preempted
-/// between sealing and sending, or its own burst, delays less than that.
+/// between encrypting and sending, or its own burst, delays less than that.
 const STANDING: Duration = Duration::from_millis(15);
 /// How long the least delay is remembered. A route may become longer, and clocks drift.
 pub(super) const BASE_LIFE: Duration = Duration::from_secs(30);

@@ -72,7 +72,7 @@ pub(crate) struct Tunnel {
 pub(super) struct Sending {
     pub window: Window,
     pub gauge: Gauge,
-    /// Sealed datagrams, for the caller to take.
+    /// Encrypted datagrams, for the caller to take.
     pub out: Vec<Vec<u8>>,
     /// The name that reports bring back.
     own_id: u16,
@@ -312,7 +312,7 @@ impl Sending {
             is_part: piece.label.is_some(),
             ..self.header(if asks { Kind::Ask } else { Kind::Frame }, number)
         };
-        self.out.push(self.cipher.seal(header, &head, &piece.body));
+        self.out.push(self.cipher.encrypt(header, &head, &piece.body));
         number
     }
 
@@ -322,7 +322,7 @@ impl Sending {
         Stamp::new(now - self.began, None).write(&mut text);
         text.resize(text.len().max(size.saturating_sub(HEADER + TAG)), 0);
         let number = self.book(text.len(), false, true, now);
-        self.out.push(self.cipher.seal(self.header(Kind::Probe, number), &text, &[]));
+        self.out.push(self.cipher.encrypt(self.header(Kind::Probe, number), &text, &[]));
     }
 
     fn book(&mut self, text: usize, is_first: bool, asks: bool, now: Instant) -> u64 {

@@ -254,7 +254,7 @@ fn pass_frames_once_each(is_old: bool, overhead: usize) {
     assert_eq!(probe.len(), MAX_PACKET);
     if is_old {
         let header = Header::read(&probe).filter(|it| it.kind == Kind::Probe).unwrap();
-        probe = Cipher::new(&offer().key).seal(header, &[0, 1], &[0; 100]);
+        probe = Cipher::new(&offer().key).encrypt(header, &[0, 1], &[0; 100]);
     }
     let report = open(&mut receiving, probe.clone(), now).unwrap().report.unwrap();
     assert!(open(&mut receiving, probe, now).is_none(), "a second answer would repeat a nonce");
@@ -265,11 +265,11 @@ fn pass_frames_once_each(is_old: bool, overhead: usize) {
     let frames: Vec<_> = frames
         .chain([1200, 1201, 2400, 4799, 4800].repeat(5).into_iter().map(|it| &large[..it]))
         .collect();
-    let seal = |frame: &&[u8]| {
+    let encrypt = |frame: &&[u8]| {
         assert_eq!(sending.send(&Bytes::copy_from_slice(frame), Lane::Datagram, now), Fate::Taken);
         std::mem::take(&mut sending.out)
     };
-    let packets: Vec<_> = frames.iter().map(seal).collect();
+    let packets: Vec<_> = frames.iter().map(encrypt).collect();
     assert_eq!(packets[0][0].len(), "hello".len() + overhead);
     for (frame, mut packets) in frames.iter().zip(packets).rev() {
         fastrand::shuffle(&mut packets);

@@ -66,7 +66,8 @@ pub(super) fn admit<B>(
     if access.is_open() {
         return Ok(None);
     }
-    let Some(user) = token(request.headers()).and_then(|token| access.user_with_token(&token))
+    let Some(user) =
+        token(request.headers()).and_then(|token| access.user_with_access_token(&token))
     else {
         if request.headers().contains_key(AUTHORIZATION) {
             on_wrong_token();
@@ -144,7 +145,7 @@ fn foreign_site<B>(access: &Access, request: &Request<B>) -> Option<String> {
     // No site on the internet has a name without a dot.
     let is_local = name.parse::<IpAddr>().is_ok() || !name.contains('.');
     (!is_local && !access.allows_host(name)).then(|| {
-        format!("a node without tokens answers at the name {name:?} only if `allow-host` lists it")
+        format!("a node without access tokens answers at the name {name:?} only if `allow-host` lists it")
     })
 }
 

@@ -1,11 +1,11 @@
-//! Keeps a migration's fence up until this node knows how its vote ended.
+//! Keeps a migration's barricade up until this node knows how its vote ended.
 
 use std::time::Duration;
 
 use meshrow_api::ApiError;
 use meshrow_core::consensus::Refusal;
 use meshrow_core::control::{Decree, Migration};
-use meshrow_disk::Fence;
+use meshrow_disk::Barricade;
 
 use super::decree::DECREE_TIME;
 use super::{Node, unblock};
@@ -17,24 +17,24 @@ const CALL_EVERY: Duration = Duration::from_millis(250);
 /// Health fails once a vote has kept writes out for this long. A shorter stall moves no clients.
 const UNHEALTHY_AFTER: Duration = Duration::from_secs(10);
 
-/// Holds the `vote` on a migration of the schema numbered `base`. The fence outlasts it if the
+/// Holds the `vote` on a migration of the schema numbered `base`. The barricade outlasts it if the
 /// outcome is unknown, or the future is dropped.
 pub(super) async fn behind(
-    fence: Fence,
+    barricade: Barricade,
     base: u64,
     vote: impl Future<Output = Result<u64, Refusal>>,
 ) -> Result<Result<u64, Refusal>, ApiError> {
-    let fence = unblock(move || fence.offer(base)).await?;
+    let barricade = unblock(move || barricade.offer(base)).await?;
     let outcome = vote.await;
     if outcome != Err(Refusal::Undecided) {
-        settle(fence).await;
+        settle(barricade).await;
     }
     Ok(outcome)
 }
 
-async fn settle(fence: Fence) {
+async fn settle(barricade: Barricade) {
     let _ = unblock(move || {
-        fence.settle();
+        barricade.settle();
         Ok(())
     })
     .await;
@@ -48,7 +48,7 @@ impl Node {
 
     /// Why this node is of no use to a client that writes, if a vote has long stalled.
     pub(super) fn stalled_vote(&self) -> Option<String> {
-        let time = self.0.disk.fenced_for();
+        let time = self.0.disk.barricaded_for();
         (time >= UNHEALTHY_AFTER).then(|| {
             format!(
                 "this node answers reads, but has taken no write for {} s: it waits for a majority of the \
@@ -79,21 +79,21 @@ impl Node {
     /// that number or a later one.
     async fn learn_outcomes(&self) {
         loop {
-            let fence = self.0.disk.undecided().await;
+            let barricade = self.0.disk.undecided().await;
             loop {
                 let base = self.schema_number();
                 let nothing = Migration { base, change: Default::default(), key: None, rows: None };
                 let nothing = Decree::Migration(Box::new(nothing));
-                if fence.is_passed_by(base)
+                if barricade.is_passed_by(base)
                     || self.admit(Gate::admits_writes).is_ok()
                         && self.0.engine.propose(nothing, DECREE_TIME).await.is_ok()
                 {
                     break;
                 }
-                fence.note_trouble();
+                barricade.note_trouble();
                 tokio::time::sleep(RETRY_AFTER).await;
             }
-            settle(fence).await;
+            settle(barricade).await;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Moves a workspace that lasts from its open read onto a still, as a fork has.
+//! Moves a workspace that lasts from its open read onto a still, as a shadow has.
 //!
 //! A read costs nothing to open, but keeps the write-ahead log from starting over. On a busy node that grows by
 //! tens of megabytes a second, and every query's lookups slow down with it.

@@ -23,15 +23,15 @@ use meshrow_schema::Change;
 use rusqlite::Connection;
 
 pub use self::memo::Memo;
-pub use self::paged::fork_with_pager;
+pub use self::paged::shadow_with_pager;
 pub use self::rehearsal::{Rehearsal, Rehearsals};
 use self::sorted::Statements;
 use crate::View;
 use crate::file::cache::Cache;
-use crate::forks::snapshot::Snapshot;
-use crate::forks::{Fork, layer, overlay};
 use crate::rows::layout::Layout;
 use crate::rows::unbuilt;
+use crate::shadows::snapshot::Snapshot;
+use crate::shadows::{Shadow, layer, overlay};
 use crate::sql::capture::Capture;
 use crate::sql::runner::{Request, Runner};
 use crate::sql::sandbox::Sandbox;
@@ -152,7 +152,7 @@ impl Workspace {
             sorted::sort(&mut local, statements, &self.layouts, limits.bytes, &self.dir)?;
         self.own("BEGIN")?;
         queries.check_inserts(&self.conn, &local.rows, are_distinct)?;
-        let view = |seen| View::new(seen, self.dir, Arc::new(Fork(self.overlay)));
+        let view = |seen| View::new(seen, self.dir, Arc::new(Shadow(self.overlay)));
         Ok(Local { view: self.seen.map(view), queried: queries.count(), ..local })
     }
 

@@ -305,7 +305,7 @@ impl Copier {
             self.file.prepare_cached("ROLLBACK")?.execute([])?;
         }
         self.file.prepare_cached("BEGIN")?.execute([])?;
-        crate::forks::snapshot::number(&self.file, "PRAGMA schema_version").map(drop)
+        crate::shadows::snapshot::number(&self.file, "PRAGMA schema_version").map(drop)
     }
 
     /// Copies the rows that `commits` name, since an effect that lost a conflict changed nothing.

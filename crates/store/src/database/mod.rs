@@ -46,8 +46,7 @@ pub use self::schema_history::SchemaHistory;
 use crate::durable::{self, Checkpointer, Purpose};
 use crate::file::copy;
 use crate::file::mapped::Mapped;
-use crate::forks::Fork;
-use crate::integrity::{seal, structure};
+use crate::integrity::{imprint, structure};
 use crate::pager::{self, Pager};
 use crate::read::feed::{Commit, Feed};
 use crate::rows::direct::{Direct, Own, Plan};
@@ -56,6 +55,7 @@ use crate::rows::prepared::Prepared;
 use crate::rows::replica::{Recorded, Replica, Tables};
 use crate::rows::unbuilt;
 use crate::rows::uncomputable::Review;
+use crate::shadows::Shadow;
 use crate::sql::capture::Capture;
 use crate::sql::keyed::Keyed;
 use crate::sql::runner::{Request, Runner};
@@ -112,7 +112,7 @@ pub struct Database {
     /// A scratch file has none.
     checkpointer: Option<Checkpointer>,
     /// The pages of one that has no file.
-    fork: Option<Arc<Fork>>,
+    shadow: Option<Arc<Shadow>>,
     conn: Connection,
     capture: Capture,
     schema: Arc<Schema>,
@@ -159,7 +159,7 @@ impl Database {
         let opened = (0..5).map(attempt).find_map(Result::transpose);
         // SQLite opens a file whose start is gone, if its write-ahead log has the first page.
         let no_wal = || match Mapped::open(path)
-            .and_then(|it| Ok(it.bytes(0, 512)?.is_some_and(seal::is_first_page)))
+            .and_then(|it| Ok(it.bytes(0, 512)?.is_some_and(imprint::is_first_page)))
         {
             Ok(true) => Error::Storage("data.db cannot have a write-ahead log here".into()),
             Ok(false) => Error::Damaged("its first page is gone".into()),
@@ -171,7 +171,7 @@ impl Database {
         let conn = pager::connect(&pager, path)?;
         file::set_up_for_batches(&conn)?;
         let mut database = Self::on(conn, (Some(checkpointer), Some(pager)), path)?;
-        // It may have had no seal.
+        // It may have had no imprint.
         durable::commit_nothing(&database.conn)?;
         if database.live()?.checksums().guard.is_on() {
             database.guard_second_names()?;
@@ -248,7 +248,7 @@ impl Database {
             review: Review::default(),
             direct,
             checkpointer,
-            fork: None,
+            shadow: None,
             conn,
             schema: Arc::default(),
             catalog: Arc::default(),

@@ -1,4 +1,4 @@
-//! A fork that holds one of this node's own transactions, which has run in a workspace.
+//! A shadow that holds one of this node's own transactions, which has run in a workspace.
 
 use std::sync::Arc;
 
@@ -39,7 +39,7 @@ impl Database {
         Ok(Original { catalog: self.catalog.clone(), table, key, row, versions })
     }
 
-    /// Takes back all that the fork's own transaction did to a row, in the open batch. The fork may
+    /// Takes back all that the shadow's own transaction did to a row, in the open batch. The shadow may
     /// later get changes that the row has had already. It fails unless both files define the table alike.
     pub fn restore(&mut self, original: Original) -> Result<()> {
         let Original { catalog, table, key, row, mut versions } = original;
@@ -56,16 +56,16 @@ impl Database {
         if is_slow { self.make_room_to_merge().map(|()| true) } else { Ok(false) }
     }
 
-    /// Gives the fork's own transaction a stamp that is later than all else, between batches.
+    /// Gives the shadow's own transaction a stamp that is later than all else, between batches.
     pub fn date(&mut self, stamp: HlcTimestamp, has_format_4: bool) -> Result<()> {
         self.begin()?;
         self.replica.versions.date(stamp.time, has_format_4)?;
         self.commit()
     }
 
-    /// Does what [`adopt_local`](Self::adopt_local) does besides its rows, for a transaction that a fork
+    /// Does what [`adopt_local`](Self::adopt_local) does besides its rows, for a transaction that a shadow
     /// is about to bring.
-    pub fn admit_forked(&mut self, local: &Local, stamp: HlcTimestamp) -> Result<()> {
+    pub fn admit_shadowed(&mut self, local: &Local, stamp: HlcTimestamp) -> Result<()> {
         self.replica.check_alone(&local.rows, local.alone_since)?;
         self.note_locks(&local.locks, stamp);
         Ok(())

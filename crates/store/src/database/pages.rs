@@ -24,7 +24,7 @@ impl Database {
 
     /// There may be only one at a time.
     pub fn keep_admission(&self) -> Result<Admission> {
-        Ok(Admission::of(&self.live()?.fence)?)
+        Ok(Admission::of(&self.live()?.lockout)?)
     }
 
     /// A way for other threads to read the last commit's pages.
@@ -91,37 +91,37 @@ impl Database {
     }
 
     /// A scratch database that begins as a still of another, with no copy made.
-    pub fn fork(still: Arc<PageSnapshot>, scratch: &Path) -> Result<Self> {
+    pub fn shadow(still: Arc<PageSnapshot>, scratch: &Path) -> Result<Self> {
         Self::over(still, scratch)
     }
 
-    /// A fork's pages as they are now, for sending. Pages that it has freed keep their bytes, unless
+    /// A shadow's pages as they are now, for sending. Pages that it has freed keep their bytes, unless
     /// it had `secure_delete` on.
     pub fn into_blanked(self) -> Result<crate::Blanked> {
         Ok(crate::Blanked::over(self.pages()?)?)
     }
 
-    /// Makes a scratch file into a fork, which keeps track of the pages that it changes from now on.
-    pub fn into_fork(self) -> Result<Self> {
-        if self.fork.is_some() { Ok(self) } else { Ok(self.freeze()?.1) }
+    /// Makes a scratch file into a shadow, which keeps track of the pages that it changes from now on.
+    pub fn into_shadow(self) -> Result<Self> {
+        if self.shadow.is_some() { Ok(self) } else { Ok(self.freeze()?.1) }
     }
 
-    /// Gives a read of a scratch database as it is now, and a fork in which to go on changing it.
+    /// Gives a read of a scratch database as it is now, and a shadow in which to go on changing it.
     pub fn freeze(self) -> Result<(Frozen, Self)> {
         let (pages, dir, lost_inserts) = (self.pages()?, self.dir.clone(), self.lost_inserts);
         drop(self);
-        let mut fork = Self::over(pages.clone(), &dir)?;
-        fork.lost_inserts = lost_inserts;
-        Ok((Frozen::over(pages, &dir)?, fork))
+        let mut shadow = Self::over(pages.clone(), &dir)?;
+        shadow.lost_inserts = lost_inserts;
+        Ok((Frozen::over(pages, &dir)?, shadow))
     }
 
     pub(crate) fn over(base: Arc<dyn Pages>, scratch: &Path) -> Result<Self> {
         let ((pager, pages), path) =
-            (workspace::fork_with_pager(base, scratch)?, scratch.join("fork"));
+            (workspace::shadow_with_pager(base, scratch)?, scratch.join("shadow"));
         let conn = pager::connect(&pager, &path)?;
         conn.execute_batch("PRAGMA cache_size = -4096")?;
         let mut db = Self::on(conn, (None, Some(pager)), &path)?;
-        db.fork = Some(pages);
+        db.shadow = Some(pages);
         Ok(db)
     }
 
@@ -137,19 +137,19 @@ impl Database {
         outcome
     }
 
-    /// Begins to make a fork the live file, between batches. Both may go on changing. It gives `None`
+    /// Begins to make a shadow the live file, between batches. Both may go on changing. It gives `None`
     /// while another publication is in the way, and must then be called again soon.
     pub fn begin_publication(
         &mut self,
-        fork: &Self,
+        shadow: &Self,
         durability: Durability,
     ) -> Result<Option<Publication>> {
-        assert!(fork.fork.is_some(), "only a fork says which pages it changes");
-        self.begin_publishing(fork.pages()?, durability)
+        assert!(shadow.shadow.is_some(), "only a shadow says which pages it changes");
+        self.begin_publishing(shadow.pages()?, durability)
     }
 
     /// The same for a file that is still arriving. The publication must later
-    /// [turn to](Publication::turn_to) a fork of that.
+    /// [turn to](Publication::turn_to) a shadow of that.
     pub fn begin_early_publication(&mut self, file: Arrived) -> Result<Option<Publication>> {
         self.begin_publishing(Arc::new(file), Durability::Synced)
     }
@@ -166,37 +166,37 @@ impl Database {
         Publication::begin(&self.conn, &self.path, pages, durability).map(Some)
     }
 
-    /// Takes over all of the fork's pages, between batches. The time that this takes goes by what has
+    /// Takes over all of the shadow's pages, between batches. The time that this takes goes by what has
     /// changed since the publication last [wrote ahead](Publication::write_ahead). `news` says how the
-    /// fork's rows differ. Afterwards the fork must be dropped.
+    /// shadow's rows differ. Afterwards the shadow must be dropped.
     pub fn publish(
         &mut self,
         publication: Publication,
-        fork: &mut Self,
+        shadow: &mut Self,
         news: Commit,
     ) -> Result<()> {
         let keeps_schema =
-            self.catalog == fork.catalog && objects(&self.conn)? == objects(&fork.conn)?;
+            self.catalog == shadow.catalog && objects(&self.conn)? == objects(&shadow.conn)?;
         self.change_pages(keeps_schema, news, |db| publication.commit(&db.conn, keeps_schema))?;
-        self.replica.versions.swap(&mut fork.replica.versions);
-        self.lost_inserts += fork.lost_inserts;
-        self.replica.judge.missing_rows += fork.replica.judge.missing_rows;
+        self.replica.versions.swap(&mut shadow.replica.versions);
+        self.lost_inserts += shadow.lost_inserts;
+        self.replica.judge.missing_rows += shadow.replica.judge.missing_rows;
         Ok(())
     }
 
     /// The same in one call, for any other database. Readers see the new state only once it is durable.
     pub fn replace_with(&mut self, other: &Self) -> Result<()> {
-        let mut fork = Self::over(other.pages()?, &self.dir)?;
-        fork.lost_inserts = other.lost_inserts;
+        let mut shadow = Self::over(other.pages()?, &self.dir)?;
+        shadow.lost_inserts = other.lost_inserts;
         let publication =
-            Publication::begin(&self.conn, &self.path, fork.pages()?, Durability::Synced)?;
-        self.publish(publication, &mut fork, Commit::of_anything())
+            Publication::begin(&self.conn, &self.path, shadow.pages()?, Durability::Synced)?;
+        self.publish(publication, &mut shadow, Commit::of_anything())
     }
 
     /// Its pages, as last committed.
     pub fn pages(&self) -> Result<Arc<dyn Pages>> {
-        Ok(match (&self.fork, &self.checkpointer) {
-            (Some(fork), _) => fork.clone(),
+        Ok(match (&self.shadow, &self.checkpointer) {
+            (Some(shadow), _) => shadow.clone(),
             (_, Some(live)) => live.stills.take(&self.conn, &self.path, &self.dir)?.finish()?,
             _ => PageSnapshot::of_scratch(&self.conn, &self.path, &self.dir)?,
         })

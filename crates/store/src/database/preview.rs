@@ -1,4 +1,4 @@
-//! A fork that has merged the [preview](meshrow_core::preview) of a peer's transaction, and then gets the real one.
+//! A shadow that has merged the [preview](meshrow_core::preview) of a peer's transaction, and then gets the real one.
 
 use bytes::Bytes;
 use foldhash::HashMap;

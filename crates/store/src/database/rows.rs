@@ -50,7 +50,7 @@ impl Database {
     }
 
     pub(super) fn merge(&mut self, txns: &[(HlcTimestamp, &Bytes)]) -> Result<Vec<u64>> {
-        self.replica.apply(&self.conn, txns, self.fork.is_some().then_some(&*self.dir))
+        self.replica.apply(&self.conn, txns, self.shadow.is_some().then_some(&*self.dir))
     }
 
     /// SQLite never drops a changed page from its cache. Once those fill it, each row would read

@@ -18,7 +18,7 @@ impl Database {
         if is_long {
             self.widen_cache(effects.len())?;
         }
-        let (direct, scratch) = (self.direct.clone(), self.fork.is_some().then_some(&*self.dir));
+        let (direct, scratch) = (self.direct.clone(), self.shadow.is_some().then_some(&*self.dir));
         let mut write = || {
             let (mut effects, mut count) = (EffectReader::new(effects), 0);
             while let Some(effect) = effects.read()? {

@@ -24,7 +24,7 @@ pub const EVERYTHING: [&str; 11] = [
     "failed",
     "own write",
     "migrated",
-    "forked",
+    "shadowed",
     "spilled",
     "pruned",
     "lost an insert",
@@ -114,7 +114,7 @@ impl World {
             self.rng.shuffle(&mut waiting);
         }
         while !waiting.is_empty() {
-            let lots = if self.rng.u8(..8) == 0 { Self::fork } else { Self::batch };
+            let lots = if self.rng.u8(..8) == 0 { Self::shadow } else { Self::batch };
             txns.extend(lots(self, &mut waiting));
         }
         for author in &mut self.authors {
@@ -213,19 +213,19 @@ impl World {
         true
     }
 
-    /// Merges some on a fork, as large work is, and has that replace the file.
-    fn fork(&mut self, waiting: &mut Vec<Txn>) -> Vec<Txn> {
+    /// Merges some on a shadow, as large work is, and has that replace the file.
+    fn shadow(&mut self, waiting: &mut Vec<Txn>) -> Vec<Txn> {
         let lots = [self.lot(waiting), self.lot(waiting)];
         for (store, lanes) in self.stores.iter_mut().zip(LANES) {
             let still = store.still().unwrap().finish().unwrap();
-            let mut fork = Database::fork(still, store.dir.path()).unwrap();
-            fork.set_lanes(lanes);
-            fork.begin().unwrap();
-            lots.iter().for_each(|lot| drop(apply(&mut fork, lot).unwrap()));
-            fork.commit().unwrap();
-            store.db.replace_with(&fork).unwrap();
+            let mut shadow = Database::shadow(still, store.dir.path()).unwrap();
+            shadow.set_lanes(lanes);
+            shadow.begin().unwrap();
+            lots.iter().for_each(|lot| drop(apply(&mut shadow, lot).unwrap()));
+            shadow.commit().unwrap();
+            store.db.replace_with(&shadow).unwrap();
         }
-        self.reached.insert("forked");
+        self.reached.insert("shadowed");
         Vec::new()
     }
 

@@ -1,10 +1,10 @@
-//! Streams of changes, and the forks that they are merged into. `property` checks the rule itself.
+//! Streams of changes, and the shadows that they are merged into. `property` checks the rule itself.
 
 use std::os::unix::fs::MetadataExt;
 
 use meshrow_store::{
     ChangeReader, Database, END_OF_CHANGES, Exposure, Frozen, Judge, Merge, Part, Result,
-    SchemaHistory, StagedFile, Stretches, fork, rows_through_sql, write_changes,
+    SchemaHistory, StagedFile, Stretches, rows_through_sql, shadow, write_changes,
 };
 
 use crate::node::{Node, fleet, rows};
@@ -24,7 +24,7 @@ fn changes_after(node: &Node, time: u64) -> Vec<u8> {
 fn merged(node: &mut Node, mut stream: &[u8], meanwhile: impl Fn(&mut Node)) -> Result<Database> {
     let dir = node.path().with_file_name("");
     let still = node.db.still(&dir).and_then(Exposure::finish)?;
-    let (original, mut db) = (fork(still.clone(), &dir)?, Database::fork(still, &dir)?);
+    let (original, mut db) = (shadow(still.clone(), &dir)?, Database::shadow(still, &dir)?);
     let (mut merge, mut judge) = (Merge::begin(&mut db)?, Judge::new(&original)?);
     while let Some(verdicts) = judge.next(&original, &mut stream, |_| true)? {
         merge.carry_out(&mut db, &verdicts)?;
@@ -34,7 +34,7 @@ fn merged(node: &mut Node, mut stream: &[u8], meanwhile: impl Fn(&mut Node)) -> 
 }
 
 #[test]
-fn a_fork_takes_a_merge_while_its_file_moves_on_and_then_replaces_it() {
+fn a_shadow_takes_a_merge_while_its_file_moves_on_and_then_replaces_it() {
     let [mut ours, mut theirs, mut replay] = fleet(T);
     let filled = ours.write(1, &[FILL]);
     theirs.apply(&[&filled]);
@@ -144,7 +144,7 @@ fn pages_and_sql_give_the_same_merge_across_a_missed_schema_change() {
         assert!(!donor.are_pages_quicker(|it| it.time == 3, fast).unwrap());
 
         let mut db =
-            Database::fork(ours.still().and_then(Exposure::finish).unwrap(), &dir).unwrap();
+            Database::shadow(ours.still().and_then(Exposure::finish).unwrap(), &dir).unwrap();
         db.follow_schema(&SchemaHistory::of(&donor).unwrap()).unwrap();
         let ((original, mut db), through_sql) = (db.freeze().unwrap(), rows_through_sql());
         let (mut merge, mut judge) =
@@ -227,7 +227,7 @@ fn readers_and_judges_that_take_turns_merge_what_a_replay_gives() {
     stream.extend(END_OF_CHANGES);
     assert!(stream == changes_after(&theirs, 1));
 
-    let db = Database::fork(ours.still().and_then(Exposure::finish).unwrap(), &dir).unwrap();
+    let db = Database::shadow(ours.still().and_then(Exposure::finish).unwrap(), &dir).unwrap();
     let ((original, mut db), mut input) = (db.freeze().unwrap(), &stream[..]);
     let mut judges = [(); 3].map(|()| Judge::new(&original).unwrap());
     let mut merge = Merge::begin(&mut db).unwrap();

@@ -357,9 +357,9 @@ fn only_a_scripts_fixed_time_is_read_before_the_writers_turn() {
 }
 
 #[test]
-fn no_evaluation_outlasts_a_forks_pages_or_another_spelling_of_its_key() {
+fn no_evaluation_outlasts_a_shadows_pages_or_another_spelling_of_its_key() {
     let read = Statement::new("UPDATE t SET a = ? WHERE k = 1 RETURNING k, b", [0.into()]);
-    for (is_forked, sql) in [(true, "UPDATE t SET b = 7"), (false, "UPDATE t SET k = 1.0")] {
+    for (has_shadow, sql) in [(true, "UPDATE t SET b = 7"), (false, "UPDATE t SET k = 1.0")] {
         let fill = "INSERT INTO t SELECT 1, 0, 0".into();
         let (mut node, evaluators) =
             lender("CREATE TABLE t (k PRIMARY KEY, a, b)", std::slice::from_ref(&read));
@@ -372,13 +372,14 @@ fn no_evaluation_outlasts_a_forks_pages_or_another_spelling_of_its_key() {
         let evaluate = || Some(evaluators.evaluate(&request, &Limits::default()).unwrap());
         let first = run(&mut node, evaluate(), 3);
         let (evaluation, stamp) = (evaluate(), node.stamp(4));
-        if is_forked {
+        if has_shadow {
             let pages = node.still().unwrap().finish().unwrap();
-            let mut fork = Database::fork(pages, node.dir.path()).unwrap();
-            fork.begin()
-                .and_then(|()| fork.run_local(&[sql.into()], stamp, &Limits::default()))
+            let mut shadow = Database::shadow(pages, node.dir.path()).unwrap();
+            shadow
+                .begin()
+                .and_then(|()| shadow.run_local(&[sql.into()], stamp, &Limits::default()))
                 .unwrap();
-            fork.commit().and_then(|()| node.db.replace_with(&fork)).unwrap();
+            shadow.commit().and_then(|()| node.db.replace_with(&shadow)).unwrap();
         } else {
             node.write(4, &[sql]);
         }

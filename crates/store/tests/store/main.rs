@@ -8,6 +8,7 @@ mod columns;
 mod damage;
 mod direct;
 mod evaluated;
+mod imprint;
 mod keyed;
 mod many_tables;
 mod memos;
@@ -33,7 +34,6 @@ mod readers;
 #[cfg(target_os = "linux")]
 mod room;
 mod sandbox;
-mod seal;
 mod seals;
 mod second_names;
 mod shrinking;

@@ -24,11 +24,11 @@ fn a_row_is_restored_only_to_a_table_that_is_defined_as_its_own() {
         ("ALTER TABLE t ALTER b SET DEFAULT 2", false),
         ("CREATE INDEX i ON t (a); CREATE TABLE u (k PRIMARY KEY)", true),
     ] {
-        let [mut live, mut fork] = with_a_row();
+        let [mut live, mut shadow] = with_a_row();
         live.migrate(ddl);
         let original = live.db.original(1, vec![1.into()]).unwrap();
-        assert_eq!(fork.batch(|db| db.restore(original)).is_ok(), fits, "{ddl}");
-        assert_eq!(fork.rows("t"), ["1 'a' 'b'"], "{ddl}");
+        assert_eq!(shadow.batch(|db| db.restore(original)).is_ok(), fits, "{ddl}");
+        assert_eq!(shadow.rows("t"), ["1 'a' 'b'"], "{ddl}");
     }
 }
 

@@ -8,7 +8,7 @@ use meshrow_store::{Database, Limits};
 use rusqlite::{Connection, OpenFlags};
 
 use crate::node::{Node, fleet, rows, seeds, statements};
-use crate::power::{FENCE, after_cut, image, journals};
+use crate::power::{LOCKOUT, after_cut, image, journals};
 
 const T: &str = "CREATE TABLE t (k PRIMARY KEY, a)";
 
@@ -106,7 +106,7 @@ fn parked() -> Node {
     node
 }
 
-/// The second opening checks the seals that the first has made.
+/// The second opening checks the imprints that the first has made.
 #[track_caller]
 fn assert_opens(dir: &Path) {
     for _ in 0..2 {
@@ -152,8 +152,8 @@ fn a_connection_that_checkpoints_the_parked_frame_after_a_kill_reads_on_through_
     // The headers and the page of the one frame that the index shows.
     wal.truncate(32 + 24 + 2048);
     let crash = after_cut(dir, &journals(dir), &[file, wal]).unwrap();
-    // This stands for a connection from before the kill, which no fence stops.
-    fs::remove_dir(crash.path().join(FENCE)).unwrap();
+    // This stands for a connection from before the kill, which no lockout stops.
+    fs::remove_dir(crash.path().join(LOCKOUT)).unwrap();
     let path = crash.path().join("data.db");
     let reader = Connection::open(&path).unwrap();
     reader.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();

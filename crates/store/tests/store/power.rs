@@ -13,7 +13,7 @@ use crate::node::{Node, fleet, seeds, unguarded_fleet};
 pub const T: &str = "CREATE TABLE t (k PRIMARY KEY, a, b); CREATE INDEX by_a ON t (a)";
 pub const UNSYNCED: [&str; 2] = ["data.db", "data.db-wal"];
 pub const PATCHES: &str = "data.db-patches";
-pub const FENCE: &str = "data.db-journal";
+pub const LOCKOUT: &str = "data.db-journal";
 const SECTOR: usize = 512;
 
 pub type Image = [Vec<u8>; 2];
@@ -44,7 +44,7 @@ pub fn write_back(rng: &mut Rng, disk: &mut Image, cache: &Image) {
     }
 }
 
-/// A directory with these files and `from`'s fence and journals, unless one has just been removed.
+/// A directory with these files and `from`'s lockout and journals, unless one has just been removed.
 pub fn after_cut(from: &Path, numbers: &[u64], disk: &Image) -> Option<TempDir> {
     let dir = tempfile::tempdir().unwrap();
     let patches = dir.path().join(PATCHES);
@@ -55,8 +55,8 @@ pub fn after_cut(from: &Path, numbers: &[u64], disk: &Image) -> Option<TempDir> 
     for (name, bytes) in UNSYNCED.iter().zip(disk) {
         fs::write(dir.path().join(name), bytes).unwrap();
     }
-    if from.join(FENCE).is_dir() {
-        fs::create_dir(dir.path().join(FENCE)).unwrap();
+    if from.join(LOCKOUT).is_dir() {
+        fs::create_dir(dir.path().join(LOCKOUT)).unwrap();
     }
     Some(dir)
 }
@@ -91,7 +91,7 @@ pub fn reopen(dir: &Path, rng: &mut Rng, history: &[String]) -> usize {
     };
     let still_open = match rng.u8(..3) {
         0 => Some(peek(OpenFlags::SQLITE_OPEN_READ_ONLY)),
-        // But for the fence, closing it would checkpoint whatever log it found, and delete that.
+        // But for the lockout, closing it would checkpoint whatever log it found, and delete that.
         1 => peek(OpenFlags::SQLITE_OPEN_READ_WRITE).close().map(|()| None).unwrap(),
         _ => None,
     };
@@ -193,8 +193,8 @@ fn a_commit_that_was_journalled_and_never_shown_is_not_mended_in_under_an_open_r
     let (shown, before) = (contents(node.db.connection()), image(dir));
     node.write(2, &["UPDATE t SET a = 0"]);
     let crash = after_cut(dir, &journals(dir), &before).unwrap();
-    // This stands for a connection from before the crash, which no fence stops.
-    fs::remove_dir(crash.path().join(FENCE)).unwrap();
+    // This stands for a connection from before the crash, which no lockout stops.
+    fs::remove_dir(crash.path().join(LOCKOUT)).unwrap();
     let path = crash.path().join(UNSYNCED[0]);
     let reader = Connection::open(&path).unwrap();
     reader.execute_batch("PRAGMA wal_checkpoint(TRUNCATE); BEGIN; PRAGMA schema_version").unwrap();

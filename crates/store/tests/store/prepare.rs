@@ -1,4 +1,4 @@
-//! Large transactions that are merged into a fork while the file takes others.
+//! Large transactions that are merged into a shadow while the file takes others.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -31,36 +31,40 @@ fn random(rng: &mut Rng, time: u64, count: usize) -> Txn {
     Txn { stamp, rows: encode(keys.into_iter().map(effect)).into(), deps: Vec::new() }
 }
 
-fn apply(fork: &mut Database, txns: &[&Txn]) {
-    fork.begin().unwrap();
-    txns.iter().for_each(|txn| _ = fork.apply_rows(txn.stamp, &txn.rows).unwrap());
-    fork.commit().unwrap();
+fn apply(shadow: &mut Database, txns: &[&Txn]) {
+    shadow.begin().unwrap();
+    txns.iter().for_each(|txn| _ = shadow.apply_rows(txn.stamp, &txn.rows).unwrap());
+    shadow.commit().unwrap();
 }
 
-fn fork_with(node: &mut Node, large: &Txn, recent_limit: usize) -> Database {
+fn shadow_with(node: &mut Node, large: &Txn, recent_limit: usize) -> Database {
     let still = node.still().unwrap().finish().unwrap();
-    let mut fork = Database::fork(still, &node.path().with_file_name("")).unwrap();
-    fork.set_recent_versions_limit(recent_limit);
-    apply(&mut fork, &[large]);
-    fork
+    let mut shadow = Database::shadow(still, &node.path().with_file_name("")).unwrap();
+    shadow.set_recent_versions_limit(recent_limit);
+    apply(&mut shadow, &[large]);
+    shadow
 }
 
-fn begin_publication(node: &mut Node, fork: &Database) -> Publication {
-    let begin = || node.db.begin_publication(fork, Durability::Repeatable).unwrap();
+fn begin_publication(node: &mut Node, shadow: &Database) -> Publication {
+    let begin = || node.db.begin_publication(shadow, Durability::Repeatable).unwrap();
     std::iter::repeat_with(begin).flatten().next().unwrap()
 }
 
-/// Does `meanwhile` before each step. The fork follows the transactions that this gives.
-fn publish(node: &mut Node, mut fork: Database, mut meanwhile: impl FnMut(&mut Node) -> Vec<Txn>) {
+/// Does `meanwhile` before each step. The shadow follows the transactions that this gives.
+fn publish(
+    node: &mut Node,
+    mut shadow: Database,
+    mut meanwhile: impl FnMut(&mut Node) -> Vec<Txn>,
+) {
     let mut follow =
-        |node: &mut Node, fork: &mut Database| apply(fork, &Vec::from_iter(&meanwhile(node)));
-    follow(node, &mut fork);
-    let mut publication = begin_publication(node, &fork);
+        |node: &mut Node, shadow: &mut Database| apply(shadow, &Vec::from_iter(&meanwhile(node)));
+    follow(node, &mut shadow);
+    let mut publication = begin_publication(node, &shadow);
     for _ in 0..2 {
         publication.write_ahead().unwrap();
-        follow(node, &mut fork);
+        follow(node, &mut shadow);
     }
-    node.db.publish(publication, &mut fork, Commit::default()).unwrap();
+    node.db.publish(publication, &mut shadow, Commit::default()).unwrap();
 }
 
 #[test]
@@ -75,7 +79,7 @@ fn rows_and_versions_are_as_if_it_had_been_applied_in_its_turn() {
             // The others are stamped on both sides of it.
             let (times, time) = (round * 100 + 1..round * 100 + 150, round * 100 + 50);
             let large = random(rng, time, 2500);
-            // How long a version is kept depends on the order, and the fork takes this first.
+            // How long a version is kept depends on the order, and the shadow takes this first.
             early.apply(&[&large]);
             let meanwhile = |node: &mut Node| {
                 let mut txns = Vec::new();
@@ -95,8 +99,8 @@ fn rows_and_versions_are_as_if_it_had_been_applied_in_its_turn() {
                 assert!(shown() == plain.rows("t"), "nothing of it shows yet");
                 txns
             };
-            let fork = fork_with(&mut node, &large, recent_limit);
-            publish(&mut node, fork, meanwhile);
+            let shadow = shadow_with(&mut node, &large, recent_limit);
+            publish(&mut node, shadow, meanwhile);
             plain.apply(&[&large]);
             assert!(shown() == plain.rows("t") && node.rows("t") == plain.rows("t"));
         }
@@ -121,8 +125,8 @@ fn commits_that_race_the_frames_ahead_leave_another_program_and_a_recovery_the_s
         let (program, mut times) = (Connection::open(node.path()).unwrap(), 1..);
         for _ in 0..8 {
             let large = random(rng, times.next().unwrap(), 5000);
-            let mut fork = fork_with(&mut node, &large, 48 << 20);
-            let mut publication = begin_publication(&mut node, &fork);
+            let mut shadow = shadow_with(&mut node, &large, 48 << 20);
+            let mut publication = begin_publication(&mut node, &shadow);
             for _ in 0..rng.usize(..4) {
                 let (is_over, mut txns) = (AtomicBool::new(false), Vec::new());
                 std::thread::scope(|scope| {
@@ -135,14 +139,14 @@ fn commits_that_race_the_frames_ahead_leave_another_program_and_a_recovery_the_s
                     }
                     round.join().unwrap().0.unwrap();
                 });
-                apply(&mut fork, &Vec::from_iter(&txns));
+                apply(&mut shadow, &Vec::from_iter(&txns));
                 plain.apply(&Vec::from_iter(&txns));
                 assert!(rows(&program, "t") == plain.rows("t"), "nothing of it shows yet");
             }
             assert!(rows_after_crash(&node) == plain.rows("t"));
             // One in four is given up.
             if let Some(publication) = Some(publication).filter(|_| rng.u8(..4) > 0) {
-                node.db.publish(publication, &mut fork, Commit::default()).unwrap();
+                node.db.publish(publication, &mut shadow, Commit::default()).unwrap();
                 plain.apply(&[&large]);
             }
             assert!(checked_rows(&program) == plain.rows("t"));
@@ -152,7 +156,8 @@ fn commits_that_race_the_frames_ahead_leave_another_program_and_a_recovery_the_s
 }
 
 #[test]
-fn a_file_that_is_written_ahead_as_it_arrives_comes_out_as_its_fork_whatever_either_side_changes() {
+fn a_file_that_is_written_ahead_as_it_arrives_comes_out_as_its_shadow_whatever_either_side_changes()
+{
     for seed in seeds(0..4) {
         let (rng, [mut node, mut donor]) = (&mut Rng::with_seed(seed), fleet(T));
         let (program, mut times) = (Connection::open(node.path()).unwrap(), 1..);
@@ -177,32 +182,32 @@ fn a_file_that_is_written_ahead_as_it_arrives_comes_out_as_its_fork_whatever_eit
                 // The largest overwrite every frame so far.
                 node.apply(&[&draw(rng, [1, 20, [20, 2000][seed as usize % 2]])]);
             }
-            let mut fork = Database::fork(staged.still(&dir).unwrap(), &dir).unwrap();
-            apply(&mut fork, &[&draw(rng, [1, 50, 500])]);
-            publication.turn_to(fork.pages().unwrap());
+            let mut shadow = Database::shadow(staged.still(&dir).unwrap(), &dir).unwrap();
+            apply(&mut shadow, &[&draw(rng, [1, 50, 500])]);
+            publication.turn_to(shadow.pages().unwrap());
             for _ in 0..rng.usize(..3) {
                 publication.write_ahead().unwrap();
-                apply(&mut fork, &[&draw(rng, [1, 50, 500])]);
+                apply(&mut shadow, &[&draw(rng, [1, 50, 500])]);
                 node.apply(&[&draw(rng, [1, 50, 500])]);
             }
             assert!(rows_after_crash(&node) == node.rows("t"), "nothing of it shows yet");
-            let expected = rows(fork.connection(), "t");
-            node.db.publish(publication, &mut fork, Commit::default()).unwrap();
+            let expected = rows(shadow.connection(), "t");
+            node.db.publish(publication, &mut shadow, Commit::default()).unwrap();
             assert!(checked_rows(&program) == expected && rows_after_crash(&node) == expected);
         }
     }
 }
 
 #[test]
-fn a_fork_that_has_missed_a_pruning_takes_the_files_later_writes_alike() {
+fn a_shadow_that_has_missed_a_pruning_takes_the_files_later_writes_alike() {
     let (rng, [mut node, mut plain]) = (&mut Rng::with_seed(1), fleet(T));
     let first =
         [node.write(1, &["INSERT INTO t VALUES (-1, 1, x'')"]), node.write(2, &["DELETE FROM t"])];
     let large = random(rng, 10, 1000);
-    let fork = fork_with(&mut node, &large, 48 << 20);
+    let shadow = shadow_with(&mut node, &large, 48 << 20);
     plain.apply(&[&first[0], &first[1], &large]);
     let mut times = 3..;
-    publish(&mut node, fork, |node| {
+    publish(&mut node, shadow, |node| {
         node.prune(2);
         let txn = node.write(times.next().unwrap(), &["REPLACE INTO t VALUES (-1, random(), x'')"]);
         plain.apply(&[&txn]);
@@ -215,11 +220,11 @@ fn a_fork_that_has_missed_a_pruning_takes_the_files_later_writes_alike() {
 #[test]
 fn the_writer_writes_only_what_has_changed_since_the_last_round() {
     let (rng, [mut node]) = (&mut Rng::with_seed(1), fleet(T));
-    let mut fork = fork_with(&mut node, &random(rng, 1, 20_000), 48 << 20);
-    let mut publication = begin_publication(&mut node, &fork);
+    let mut shadow = shadow_with(&mut node, &random(rng, 1, 20_000), 48 << 20);
+    let mut publication = begin_publication(&mut node, &shadow);
     assert!(publication.write_ahead().unwrap() > 2 << 20);
     let before = node.db.usage().unwrap();
-    node.db.publish(publication, &mut fork, Commit::default()).unwrap();
+    node.db.publish(publication, &mut shadow, Commit::default()).unwrap();
     let after = node.db.usage().unwrap();
     assert!(after.wal > before.wal + (2 << 20) && after.wal_file < before.wal_file + (16 << 10));
 }
@@ -239,8 +244,8 @@ fn a_power_cut_around_its_commit_leaves_the_file_whole() {
                 history.push(contents(node.db.connection()));
                 vec![txn]
             };
-            let fork = fork_with(node, &large, 48 << 20);
-            publish(node, fork, meanwhile);
+            let shadow = shadow_with(node, &large, 48 << 20);
+            publish(node, shadow, meanwhile);
         });
     }
 }

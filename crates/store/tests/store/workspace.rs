@@ -190,7 +190,7 @@ fn a_rehearsal_follows_others_commits_until_one_meets_its_own_rows() {
     assert_eq!(rehearse(&mut later, "UPDATE t SET w = w + 1 RETURNING w").unwrap(), "6 6 6");
 }
 
-/// A fork that restores a missing row notes it as dead, with no delete for the next insert to name.
+/// A shadow that restores a missing row notes it as dead, with no delete for the next insert to name.
 #[test]
 fn a_row_that_was_restored_as_missing_can_be_inserted_and_deleted_while_versions_spill() {
     let [mut peer, mut node] = fleet("CREATE TABLE t (k INTEGER PRIMARY KEY)");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rusqlite::Connection;
 
 use crate::durable::Pages;
-use crate::{PageSnapshot, Result, forks};
+use crate::{PageSnapshot, Result, shadows};
 
 /// An open read of pages that never change. Its rows can be taken straight from those, which is
 /// several times quicker than through SQL.
@@ -27,7 +27,7 @@ impl Frozen {
     }
 
     pub fn over(pages: Arc<dyn Pages>, scratch: &Path) -> Result<Self> {
-        let (conn, _) = forks::fork_with_pages(pages.clone(), scratch)?;
+        let (conn, _) = shadows::shadow_with_pages(pages.clone(), scratch)?;
         conn.execute_batch("BEGIN")?;
         Ok(Self { conn, pages, scratch: scratch.into() })
     }

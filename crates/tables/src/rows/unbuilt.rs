@@ -1,4 +1,4 @@
-//! Indexes of large tables, which a schema change creates empty and a fork builds later.
+//! Indexes of large tables, which a schema change creates empty and a shadow builds later.
 //!
 //! Such an index is [suspended](meshrow_schema::computed), and has a mark in `_meshrow_meta`.
 

@@ -183,7 +183,7 @@ impl Versions {
         let Some(chunk) = self.open.take() else { return Ok(()) };
         self.flushed = true;
         self.join_owed += JOIN_RATE * chunk.len();
-        // A fork may have left the queue far over its limit.
+        // A shadow may have left the queue far over its limit.
         let floor = self.recent.bytes().saturating_sub(chunk.len()).max(self.recent_limit);
         self.recent.push(chunk)?;
         if self.recent.bytes() > self.recent_limit {

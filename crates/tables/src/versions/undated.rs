@@ -1,4 +1,4 @@
-//! The versions of a large transaction that only a fork holds, and that has no stamp yet.
+//! The versions of a large transaction that only a shadow holds, and that has no stamp yet.
 //!
 //! They have the time [`UNDATED`], which beats every other. In a run, that stands for the run's newest
 //! time. So the transaction gets its stamp in one short step, however many rows it has.

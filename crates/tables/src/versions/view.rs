@@ -11,14 +11,14 @@ use meshrow_core::rows::{Knew, Op};
 use rusqlite::Connection;
 
 use crate::Result;
-use crate::forks::{Fork, fork_with_pages};
+use crate::shadows::{Shadow, shadow_with_pages};
 use crate::versions::Versions;
 
 pub struct View {
     fleet_state: Arc<FleetState>,
     dir: Arc<Path>,
     /// As the transaction has left them, which has not touched the versions. They hold the WAL.
-    pages: Option<Arc<Fork>>,
+    pages: Option<Arc<Shadow>>,
     /// Few transactions need these, and a full queue takes long to read. Every write's outcome has room for
     /// a view, so that must be small.
     versions: Option<Box<(Versions, Connection)>>,
@@ -27,7 +27,7 @@ pub struct View {
 }
 
 impl View {
-    pub fn new(fleet_state: Arc<FleetState>, dir: Arc<Path>, pages: Arc<Fork>) -> Self {
+    pub fn new(fleet_state: Arc<FleetState>, dir: Arc<Path>, pages: Arc<Shadow>) -> Self {
         Self { fleet_state, dir, pages: Some(pages), versions: None, later: Vec::new() }
     }
 
@@ -61,7 +61,7 @@ impl View {
         let opened = match &mut self.versions {
             Some(opened) => opened,
             None => {
-                let (conn, _) = fork_with_pages(pages.clone(), &self.dir)?;
+                let (conn, _) = shadow_with_pages(pages.clone(), &self.dir)?;
                 self.versions.insert(Box::new((Versions::open(&conn)?, conn)))
             }
         };

@@ -119,7 +119,7 @@ impl Scene<'_> {
     /// Waits until every node holds all that has been acknowledged, and times that from `since`.
     pub(super) async fn converge(&self, writes: Vec<Record>, since: Duration) -> Result<Trouble> {
         sleep_until(self.run.start + since).await;
-        self.run.fleet.fence(Instant::now() + PATIENCE).await?;
+        self.run.fleet.settle(Instant::now() + PATIENCE).await?;
         let converge = self.run.now() - since;
         let committed = || writes.iter().filter(|record| record.outcome.is_committed());
         let rows = committed().map(|record| record.rows() as u64).sum();

@@ -69,7 +69,7 @@ impl Staged {
                 statements.insert(Phase::Delete, range.delete(node).await?);
             }
         }
-        fleet.fence(Instant::now() + PATIENCE).await?;
+        fleet.settle(Instant::now() + PATIENCE).await?;
         if let Some(stand_in) = fleet.stand_in.as_ref().filter(|_| options.beside_sqlite) {
             let file = node.status().await?.context("the node has no status")?.db_path;
             for large in statements.values_mut() {

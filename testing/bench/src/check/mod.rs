@@ -102,6 +102,6 @@ pub(crate) fn arrived(run: &Run, history: &History, sightings: &[Sightings]) -> 
 }
 
 /// Every node's last write reached every node in time.
-pub(crate) fn settled(fence: Result<()>) -> Check {
-    Check::new("settled", fence.map(|()| Problems::default()))
+pub(crate) fn settled(outcome: Result<()>) -> Check {
+    Check::new("settled", outcome.map(|()| Problems::default()))
 }

@@ -48,7 +48,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
     let is_query = |via| !matches!(via, Via::File | Via::Write | Via::StrictWrite);
     let cut_off = judge(model, "read", reads(model, is_query), finding);
     finding.needs(cut_off, "reads on a cut-off node");
-    let empty = reads(model, |via| via == Via::Write).filter(|it| !is_fenced(model, it));
+    let empty = reads(model, |via| via == Via::Write).filter(|it| !is_barricaded(model, it));
     judge(model, "write of nothing", empty, finding);
 
     let plain = model
@@ -66,12 +66,12 @@ pub fn check(model: &Model, finding: &mut Finding) {
             _ => &write.conflicts[..write.conflicts.len().min(BLOCK_TRIES)],
         },
     });
-    let cut_off = judge(model, "write", writes.filter(|it| !is_fenced(model, it)), finding);
+    let cut_off = judge(model, "write", writes.filter(|it| !is_barricaded(model, it)), finding);
     finding.needs(cut_off, "plain writes on a cut-off node");
 }
 
 /// Whether the write got the one refusal that its node's undecided migration allows.
-fn is_fenced(model: &Model, write: &Request) -> bool {
+fn is_barricaded(model: &Model, write: &Request) -> bool {
     write.failure.is_some_and(|it| matches!(it.code(), "no_majority" | "57000"))
         && write.done - write.sent <= SLOW
         && model.timeline.faults.iter().any(|fault| fault.began <= write.done)

@@ -1,4 +1,4 @@
-//! Previews of long transactions. The model has no forks, so only their way to the peers is played.
+//! Previews of long transactions. The model has no shadows, so only their way to the peers is played.
 
 use meshrow_core::engine::Event;
 use meshrow_core::ids::Address;

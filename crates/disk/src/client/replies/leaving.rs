@@ -29,12 +29,12 @@ fn edited(
     scratch: &Path,
     edit: impl FnOnce(&Connection) -> Result<(), Error>,
 ) -> Result<Blanked, Error> {
-    let mut fork = Database::fork(pages, scratch)?;
-    fork.connection().pragma_update(None, "secure_delete", true)?;
-    fork.begin()?;
-    edit(fork.connection())?;
-    fork.commit()?;
-    Ok(fork.into_blanked()?)
+    let mut shadow = Database::shadow(pages, scratch)?;
+    shadow.connection().pragma_update(None, "secure_delete", true)?;
+    shadow.begin()?;
+    edit(shadow.connection())?;
+    shadow.commit()?;
+    Ok(shadow.into_blanked()?)
 }
 
 fn cut_rows(conn: &Connection, table: &str, column: &str) -> Result<(), Error> {

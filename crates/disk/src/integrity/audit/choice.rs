@@ -138,7 +138,7 @@ pub fn take(
     displaced: PathBuf,
 ) -> Result<Result<u64, Error>, Error> {
     let taken = replace(&mut writer.replica, subject, rows, &displaced)?;
-    // Here, so that no fork that lacks them can be shown first.
+    // Here, so that no shadow that lacks them can be shown first.
     writer.shared.stats.lock().rows_mended += taken.as_ref().unwrap_or(&0);
     Ok(taken)
 }

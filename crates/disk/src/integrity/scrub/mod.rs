@@ -140,7 +140,7 @@ impl Run {
     fn check_structure_by(&self, perform: fn(Work) -> Result<(), Error>) -> Result<(), Error> {
         let pages = self.fail_if_damaged(Moment::take(self))?.pages;
         self.fail_if_damaged(perform(&|| {
-            let mut conn = meshrow_store::fork(pages.clone(), &self.shared.scratch())?;
+            let mut conn = meshrow_store::shadow(pages.clone(), &self.shared.scratch())?;
             let run = self.clone();
             conn.progress_handler(100_000, Some(move || !run.is_current()))?;
             // SQLite also counts a page that it cannot get as a fault, as when the disk is full.

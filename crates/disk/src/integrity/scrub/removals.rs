@@ -84,7 +84,7 @@ fn stand_alone(writer: &mut Writer) -> Result<(), Error> {
     writer.dir.check_in_place()?;
     std::fs::create_dir_all(writer.dir.log_path())?;
     meshrow_log::sync_dir(writer.dir.path())?;
-    writer.replica.log.seal()?;
+    writer.replica.log.close_segment()?;
     writer.replica.settle()
 }
 

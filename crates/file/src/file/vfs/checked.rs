@@ -11,7 +11,7 @@ use super::{OVERREAD, State, flush, state, writer};
 use crate::durable::{FRAME_HEADER, WAL_HEADER, ask_for};
 use crate::file::cache::IS_WIDE;
 use crate::file::mapped::prefetch;
-use crate::integrity::seal;
+use crate::integrity::imprint;
 
 /// The frame in which this byte of a log lies, and how far into it.
 fn frame_at(at: usize, page_size: usize) -> Option<(u32, usize)> {
@@ -99,14 +99,14 @@ pub(super) unsafe extern "C" fn read(
             }
             Ok(None) => real!(state, xRead(file, out, len, at)),
         };
-        if code == SQLITE_OK && count >= seal::HEADER_BYTES {
+        if code == SQLITE_OK && count >= imprint::HEADER_BYTES {
             let out = slice::from_raw_parts_mut(out.cast::<u8>(), count);
             let is_copied = || state.is_wal && super::state(state.twin).in_checkpoint;
-            if seal::is_first_page(out) && state.begins_page(start, count) && !is_copied() {
+            if imprint::is_first_page(out) && state.begins_page(start, count) && !is_copied() {
                 for file in [file, state.twin].into_iter().filter(|it| !it.is_null()) {
-                    super::state(file).first_page_read = seal::commits(out);
+                    super::state(file).first_page_read = imprint::commits(out);
                 }
-                seal::remove(out);
+                imprint::remove(out);
             }
         }
         code
@@ -161,9 +161,9 @@ pub(super) unsafe extern "C" fn write_frames(
             ends_commit = word(bytes, 4) > 0;
             noted = checksums.on_frame_header(frame, word(bytes, 0), word(bytes, 4));
         }
-        Some(Some((frame, _))) if seal::is_first_page(bytes) => {
+        Some(Some((frame, _))) if imprint::is_first_page(bytes) => {
             bytes.clone_into(first_page);
-            noted = checksums.seal(frame, first_page);
+            noted = checksums.imprint(frame, first_page);
             bytes = first_page;
         }
         Some(Some((frame, _))) => checksums.on_frame(frame, bytes),

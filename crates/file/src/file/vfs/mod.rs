@@ -1,7 +1,7 @@
 //! SQLite's own file layer, with checksums and far fewer system calls.
 //!
-//! - Each page of a live file is checked whenever it is read, and each commit is sealed.
-//! - The node's own connections pass the fence that stops other programs.
+//! - Each page of a live file is checked whenever it is read, and each commit is imprinted.
+//! - The node's own connections pass the lockout that stops other programs.
 //! - Pages are read from a map that lasts. SQLite's own is thrown away by every reader after every
 //!   commit, stops at 2 GB, and does not cover the write-ahead log.
 //! - A commit's frames reach the log in one write, not two each.
@@ -99,7 +99,7 @@ struct State {
     twin: *mut sqlite3_file,
     pending: Pending,
     read_ahead: ReadAhead,
-    /// Where the first page is sealed.
+    /// Where the first page is imprinted.
     first_page: Vec<u8>,
     in_checkpoint: bool,
     /// Whether that checkpoint has yet to write a page.
@@ -110,7 +110,7 @@ struct State {
     began: Option<u32>,
     /// The commit of the first page that the connection last read.
     first_page_read: u32,
-    /// Whether it has borrowed the fence's write lock, and its checkpoint lock.
+    /// Whether it has borrowed the lockout's write lock, and its checkpoint lock.
     has_borrowed: [bool; 2],
     /// Only connections that never write use [`ReadLocks`].
     only_reads: bool,
@@ -219,7 +219,7 @@ unsafe extern "C" fn open(
     }
 }
 
-/// The fence is no journal.
+/// The lockout is no journal.
 unsafe extern "C" fn access(
     _: *mut sqlite3_vfs,
     name: *const c_char,
@@ -393,7 +393,7 @@ unsafe extern "C" fn sync(file: *mut sqlite3_file, flags: c_int) -> c_int {
             },
             code => code,
         };
-        // SQLite rolls back the commit that it was syncing, though that is sealed and counted.
+        // SQLite rolls back the commit that it was syncing, though that is imprinted and counted.
         if code != SQLITE_OK && state(file).is_wal {
             state(file).main.checksums().on_failed_commit();
         }

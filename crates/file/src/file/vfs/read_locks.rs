@@ -6,7 +6,7 @@
 //!
 //! The kept lock belongs to a descriptor, so the kernel holds it against this process's SQLite as
 //! it does against other programs. Those cannot ask for it, so it is kept only behind the
-//! [fence](crate::durable::Fence), where they have no checkpoint to make.
+//! [lockout](crate::durable::Lockout), where they have no checkpoint to make.
 
 use std::fs::File;
 use std::ops::Range;

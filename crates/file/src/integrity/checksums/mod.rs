@@ -1,6 +1,6 @@
 //! The checksum of every page of a live file, and of every frame of its write-ahead log.
 //!
-//! They are kept in memory. Each commit stores their total in the file's [`seal`], and opening
+//! They are kept in memory. Each commit stores their total in the file's [`imprint`], and opening
 //! the file works them out again and checks them against that.
 
 mod table;
@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::table::{Number, Table};
 use crate::durable::second_names::Guard;
 use crate::durable::{Ahead, Notes};
-use crate::integrity::seal;
+use crate::integrity::imprint;
 
 /// Zero stands for a page that nothing is known of.
 pub(crate) type Checksum = u32;
@@ -27,9 +27,9 @@ pub(crate) fn checksum(page: &[u8]) -> Checksum {
 
 /// XXH3, from the library that uses the widest instructions which the processor turns out to have.
 pub(crate) fn hash(page: &[u8]) -> u64 {
-    if seal::is_first_page(page) && seal::is_sealed(page) {
+    if imprint::is_first_page(page) && imprint::is_imprinted(page) {
         // It is copied even if it looks unguarded, since the file's header may change meanwhile.
-        return twox_hash::XxHash3_64::oneshot(&seal::unguarded(page));
+        return twox_hash::XxHash3_64::oneshot(&imprint::unguarded(page));
     }
     twox_hash::XxHash3_64::oneshot(page)
 }
@@ -76,7 +76,7 @@ struct Page {
 pub struct Checksums {
     /// Zero for a file that is not checked, such as a scratch file.
     page_size: AtomicUsize,
-    /// In its place, for a [staged file](crate::StagedFile), which has no seal and no frames.
+    /// In its place, for a [staged file](crate::StagedFile), which has no imprint and no frames.
     staged_page_size: AtomicUsize,
     pages: Table<Page>,
     /// By frame number, what its page's `last_frame` was before it.
@@ -87,7 +87,7 @@ pub struct Checksums {
     frames: Table,
     /// By frame number, its page once it is committed, and zero before.
     page_in: Table,
-    /// The number of the last commit that was sealed.
+    /// The number of the last commit that was imprinted.
     count: AtomicU32,
     /// The number of the last commit that the log's index is known to have.
     shown: AtomicU32,
@@ -96,7 +96,7 @@ pub struct Checksums {
     era: AtomicU32,
     commits: Mutex<Commits>,
     damaged: AtomicBool,
-    /// Whether seals keep other programs from reading.
+    /// Whether imprints keep other programs from reading.
     pub is_hidden: AtomicBool,
     pub guard: Guard,
     pub ahead: Ahead,
@@ -123,7 +123,7 @@ struct Commits {
     uncommitted: Vec<u32>,
     /// The number of the last commit that changed the length, or any page but the first.
     last_change: u32,
-    /// The last seal's commit is not known to be in the log. If it failed, no other may follow.
+    /// The last imprint's commit is not known to be in the log. If it failed, no other may follow.
     in_doubt: bool,
 }
 
@@ -290,7 +290,7 @@ impl Checksums {
         self.damaged.load(Relaxed)
     }
 
-    /// The commit that was sealed last has reached the log's index.
+    /// The commit that was imprinted last has reached the log's index.
     pub fn on_shown(&self) {
         let (commit, (frames, len)) = (self.count.load(Acquire), self.committed());
         self.shown.store(commit, Release);
@@ -356,7 +356,7 @@ impl Checksums {
     pub fn is_frame_sound(&self, frame: u32, bytes: Option<&[u8]>, began: Option<u32>) -> bool {
         let (expected, page) = (self.frames.get(frame), self.page_in.get(frame));
         // The log's first frame may have been given a later commit's page, to park reads on.
-        let is_parked = || frame == 0 && page == 1 && bytes.map(seal::commits) == began;
+        let is_parked = || frame == 0 && page == 1 && bytes.map(imprint::commits) == began;
         let is_current = page == 0 || expected == self.pages.at(page).latest.get() || is_parked();
         let is_intact = bytes.map(checksum) == Some(expected);
         is_intact && (is_current || self.may_be_older(page, self.outdated_frames.get(frame), began))
@@ -502,10 +502,10 @@ impl Checksums {
     pub fn on_frame_header(&self, frame: u32, page: u32, len: u32) -> io::Result<()> {
         let mut commits = self.commits.lock();
         let Some(at) = frame.checked_sub(commits.frames) else { return Ok(()) };
-        // `len` is more than the seal covers if the file was found longer than its database.
+        // `len` is more than the imprint covers if the file was found longer than its database.
         let ends_commit = len > 0;
         if commits.in_doubt != ends_commit || (page == 1) != ends_commit {
-            return Err(cannot_seal());
+            return Err(cannot_imprint());
         }
         if ends_commit {
             (commits.frames, commits.in_doubt) = (frame + 1, false);
@@ -528,32 +528,32 @@ impl Checksums {
         self.commits.lock().in_doubt
     }
 
-    /// Seals the first page, which is about to end a commit as this frame.
-    pub fn seal(&self, frame: u32, first: &mut [u8]) -> io::Result<()> {
+    /// Imprints the first page, which is about to end a commit as this frame.
+    pub fn imprint(&self, frame: u32, first: &mut [u8]) -> io::Result<()> {
         let commits = &mut *self.commits.lock();
         let changed = frame.checked_sub(commits.frames).filter(|_| !commits.in_doubt);
         commits.in_doubt = true;
         let uncommitted = std::mem::take(&mut commits.uncommitted);
         let changed = changed.and_then(|count| uncommitted.get(..count as usize));
-        self.seal_after(commits, changed.ok_or_else(cannot_seal)?, first);
+        self.imprint_after(commits, changed.ok_or_else(cannot_imprint)?, first);
         Ok(())
     }
 
-    /// Notes a whole commit at once, which has these pages from the frame `start` on, and seals the first
+    /// Notes a whole commit at once, which has these pages from the frame `start` on, and imprints the first
     /// page that ends it.
     pub fn commit(&self, start: u32, pages: &[u32], first: &mut [u8]) -> io::Result<()> {
         let commits = &mut *self.commits.lock();
         if commits.in_doubt || commits.frames != start {
-            return Err(cannot_seal());
+            return Err(cannot_imprint());
         }
-        self.seal_after(commits, pages, first);
+        self.imprint_after(commits, pages, first);
         commits.frames += pages.len() as u32 + 1;
         commits.uncommitted.clear();
         Ok(())
     }
 
-    fn seal_after(&self, commits: &mut Commits, changed: &[u32], first: &mut [u8]) {
-        let (size, len) = (first.len(), seal::pages(first));
+    fn imprint_after(&self, commits: &mut Commits, changed: &[u32], first: &mut [u8]) {
+        let (size, len) = (first.len(), imprint::pages(first));
         let frame = commits.frames + changed.len() as u32;
         let share = |page| share(page, self.pages.at(page).latest.get(), size);
         let (mut total, count) = (commits.total, self.count.load(Acquire).wrapping_add(1));
@@ -583,19 +583,19 @@ impl Checksums {
         }
         (commits.total, commits.len) = (total, len);
         let read_version = match (self.is_hidden.load(Relaxed), self.guard.is_on()) {
-            (true, _) => seal::UNKNOWN_VERSION,
-            (false, true) => seal::STANDS_ALONE,
-            (false, false) => seal::WAL_MODE,
+            (true, _) => imprint::UNKNOWN_VERSION,
+            (false, true) => imprint::STANDS_ALONE,
+            (false, false) => imprint::WAL_MODE,
         };
-        seal::put(first, total, count, read_version);
+        imprint::put(first, total, count, read_version);
         self.on_frame(frame, first);
         commit(frame, 1);
         self.count.store(count, Release);
     }
 }
 
-fn cannot_seal() -> io::Error {
-    io::Error::other("a commit cannot be sealed")
+fn cannot_imprint() -> io::Error {
+    io::Error::other("a commit cannot be imprinted")
 }
 
 #[cfg(test)]
@@ -624,8 +624,8 @@ mod tests {
         let (frame, mut first) = (checksums.commits.lock().frames, [0; SIZE]);
         checksums.on_frame_header(frame, 2, 0).unwrap();
         checksums.on_frame(frame, &[version; SIZE]);
-        first[seal::PAGE_COUNT].copy_from_slice(&2u32.to_be_bytes());
-        checksums.seal(frame + 1, &mut first).unwrap();
+        first[imprint::PAGE_COUNT].copy_from_slice(&2u32.to_be_bytes());
+        checksums.imprint(frame + 1, &mut first).unwrap();
         checksums.on_frame_header(frame + 1, 1, 2).unwrap();
     }
 

@@ -55,7 +55,7 @@ fn stall_during(call: &str, file: Option<&str>, request: fn(&Http), wait: fn(&Ht
 
 #[test]
 #[ignore = "needs strace"]
-fn a_migration_with_no_timeout_outwaits_a_stall_of_its_fence_its_vote_or_its_decree() {
+fn a_migration_with_no_timeout_outwaits_a_stall_of_its_barricade_its_vote_or_its_decree() {
     scope(|scope| {
         scope.spawn(|| stall("fsync", Some("undecided.tmp")));
         scope.spawn(|| stall("fsync", Some("vote.tmp")));

@@ -202,7 +202,7 @@ fn statistics_in_a_file_that_had_no_seal_are_dropped() {
     let (mut node, query) = with_two_indexes(dir.path());
     let first = node.http.rows(query);
     assert!(node.terminate().success());
-    meshrow_store::unseal(&dir.path().join("data.db")).unwrap();
+    meshrow_store::remove_imprint(&dir.path().join("data.db")).unwrap();
     assert_ne!(
         Program::open(dir.path()).ask(&format!("ANALYZE; {query}")),
         first[0][0].to_string()

@@ -161,7 +161,7 @@ impl Node {
                 Arc::make_mut(&mut script.steps).extend(check);
                 return Ok(WriteReply { notes, ..self.run_script(script, options, cancel).await? });
             }
-            let (_fork, took) = cancel.unless(self.begin_early(&change, options)).await?;
+            let (_shadow, took) = cancel.unless(self.begin_early(&change, options)).await?;
             order.deadline += took;
             // A vote cannot be cancelled, and writes wait for it. So the voters must be ready for one.
             let ready = async {
@@ -187,7 +187,7 @@ impl Node {
                 continue;
             }
             order.deadline += began.elapsed();
-            let Draft { results, rows, fence } = drafted?;
+            let Draft { results, rows, barricade } = drafted?;
             let offer_by = order.deadline.min(Instant::now() + hold);
             let latest = self.causes(&change, follows_all).await?;
             let is_held = latest.token == causes.token
@@ -195,11 +195,11 @@ impl Node {
             let outcome = if is_held {
                 let began = Instant::now();
                 let vote = async {
-                    // The fence has been saved meanwhile.
+                    // The barricade has been saved meanwhile.
                     order.excuse(began);
                     self.vote(&order, base, &change, rows.or(latest.rows), offer_by).await
                 };
-                behind(fence, base, vote).await?
+                behind(barricade, base, vote).await?
             } else {
                 Err(Refusal::Busy)
             };
@@ -257,7 +257,7 @@ impl Node {
         }
     }
 
-    /// Prepares a slow change on a fork. Returns the fork, which must live until the change is
+    /// Prepares a slow change on a shadow. Returns the shadow, which must live until the change is
     /// applied, and the time taken.
     async fn begin_early(
         &self,
@@ -295,9 +295,9 @@ impl Node {
                     _ => Err(error),
                 }
             }),
-            None => Ok(Draft { results: Vec::new(), rows: None, fence: disk.fence()? }),
+            None => Ok(Draft { results: Vec::new(), rows: None, barricade: disk.barricade()? }),
         });
-        // The fence waits for the writer, and that counts too.
+        // The barricade waits for the writer, and that counts too.
         let draft = timeout(run_time, drafting).await.unwrap_or_else(|_| Err(timed_out()))?;
         if let Some(script) = script {
             self.confirm_earlier_stages(script, options).await?;

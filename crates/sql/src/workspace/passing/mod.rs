@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 pub(crate) use self::access::Access;
 use self::judge::Judge;
 pub(crate) use self::restrict::replay;
-pub use self::slow::{Forker, SlowWrite};
+pub use self::slow::{ShadowMaker, SlowWrite};
 pub use self::splice::Amended;
 pub(crate) use self::splice::key_hashes;
 use crate::{Error, Feed, Result};

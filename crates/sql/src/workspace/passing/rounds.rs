@@ -12,7 +12,7 @@ use super::judge::{Judge, Scope};
 use super::later::News;
 use super::quick::Quick;
 use super::restrict::{replay, restrict};
-use super::slow::{Forker, SlowWrite};
+use super::slow::{ShadowMaker, SlowWrite};
 use super::splice::{Splice, join};
 use crate::error::conflict;
 use crate::workspace::queried::Queries;
@@ -27,7 +27,7 @@ const MAX_ROUNDS: usize = 4;
 
 pub(super) struct Rounds<'a> {
     pub write: &'a SlowWrite<'a>,
-    pub forker: &'a mut dyn Forker,
+    pub shadows: &'a mut dyn ShadowMaker,
     /// What the first run has left.
     pub local: Local,
     /// How many statements ran before the first that has a result.
@@ -52,7 +52,7 @@ impl Rounds<'_> {
     pub fn run(mut self) -> Result<Local> {
         let (write, mut befores, mut was_quick) = (self.write, Vec::new(), false);
         for number in 1.. {
-            // The first round is the longest, so it comes before the fork draws level.
+            // The first round is the longest, so it comes before the shadow draws level.
             let due = write.judge(|judge| match number {
                 1 => judge.take_some_due(),
                 _ => judge.take_due(was_quick || number > MAX_ROUNDS),
@@ -69,7 +69,7 @@ impl Rounds<'_> {
                 break;
             }
             if number == 1 {
-                self.forker.approach();
+                self.shadows.approach();
             }
             was_quick = started.elapsed() < QUICK_ROUND;
         }
@@ -142,7 +142,7 @@ impl Rounds<'_> {
         while let Some(effect) = effects.read()? {
             add(keys, splice, effect);
         }
-        self.forker.redo(&mut self.local, &Vec::from_iter(keys.values().cloned()), &mut new);
+        self.shadows.redo(&mut self.local, &Vec::from_iter(keys.values().cloned()), &mut new);
         let mut touched = numbers.clone();
         touched.dedup();
         let (told, untold) = touched.split_at(touched.partition_point(|at| *at < confirmed));

@@ -43,8 +43,8 @@ pub struct SlowWrite<'a> {
     pub open: &'a dyn Fn() -> Result<Workspace>,
 }
 
-/// Takes a large outcome into a fork of the file, and keeps that up to date.
-pub trait Forker {
+/// Takes a large outcome into a shadow of the file, and keeps that up to date.
+pub trait ShadowMaker {
     /// Gets the first run. If it takes that, its rows then say what they knew. It is told whether the run is known
     /// to change many rows twice.
     fn begin(&mut self, _local: &mut Local, _repeats_keys: bool) {}
@@ -57,7 +57,7 @@ pub trait Forker {
 }
 
 /// It takes nothing.
-impl Forker for () {}
+impl ShadowMaker for () {}
 
 /// What its earlier runs have taught.
 #[derive(Default)]
@@ -87,7 +87,7 @@ impl SlowWrite<'_> {
         self.run_with(&mut ())
     }
 
-    pub fn run_with(&self, forker: &mut dyn Forker) -> Result<Local> {
+    pub fn run_with(&self, shadows: &mut dyn ShadowMaker) -> Result<Local> {
         let mut lessons =
             Lessons { cannot_query: self.request.has_savepoints(), ..Lessons::default() };
         loop {
@@ -104,7 +104,7 @@ impl SlowWrite<'_> {
             let (request, limits) = (self.request, &self.limits);
             match workspace.run_once_with(request, limits, self.cancel, &queries, statements) {
                 Err(error) if queries.are_in_doubt(&error) => lessons.cannot_query = true,
-                local => match self.go_on(local?, layouts, announced, forker, &mut lessons)? {
+                local => match self.go_on(local?, layouts, announced, shadows, &mut lessons)? {
                     Some(local) => return Ok(local),
                     None => lessons.setbacks += 1,
                 },
@@ -206,7 +206,7 @@ impl SlowWrite<'_> {
         mut local: Local,
         layouts: Vec<Arc<Layout>>,
         Announced { schema, plan, quick, news, .. }: Announced,
-        forker: &mut dyn Forker,
+        shadows: &mut dyn ShadowMaker,
         lessons: &mut Lessons,
     ) -> Result<Option<Local>> {
         let keyed =
@@ -223,16 +223,16 @@ impl SlowWrite<'_> {
             return Ok(None);
         }
         let repeats = lessons.own.windows(2).filter(|it| it[0] == it[1]).count();
-        forker.begin(&mut local, repeats > lessons.own.len() / 16);
+        shadows.begin(&mut local, repeats > lessons.own.len() / 16);
         let confirmed = self.lines().iter().filter(|(_, is_rehearsed)| *is_rehearsed).count();
         let splice = Splice::new(layouts);
-        match (Rounds { write: self, forker, local, confirmed, schema, splice, news, quick }).run()
+        match (Rounds { write: self, shadows, local, confirmed, schema, splice, news, quick }).run()
         {
             Err(Error::Client(error)) if error.error == SCHEMA_CHANGED => {}
             Err(Error::Blocked) => lessons.cannot_redo = true,
             local => return local.map(Some),
         }
-        forker.forget();
+        shadows.forget();
         Ok(None)
     }
 

@@ -1,6 +1,6 @@
 //! Runs a slow write's statements as queries, which give their effects and change no page.
 //!
-//! A fork then merges the effects in the order of their keys, so the rows go through the B-trees once. No later
+//! A shadow then merges the effects in the order of their keys, so the rows go through the B-trees once. No later
 //! statement would see such a change, so only the last to touch a table can go this way. At the least doubt,
 //! and at every error, the whole transaction runs again as it was written.
 

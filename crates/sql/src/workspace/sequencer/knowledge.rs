@@ -9,7 +9,7 @@ use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Effect, Knew, Life, Op};
 
 use super::{Live, Pending, Sequencer};
-use crate::forks::Fork;
+use crate::shadows::Shadow;
 use crate::{Result, View};
 
 /// Encoded keys of rows.
@@ -50,7 +50,7 @@ impl Sequencer {
             let deletes = effects.iter().filter(|it| it.op == Op::Delete);
             deleted.extend(deletes.filter_map(key_of).map(|key| (key, Knew::Delete(*stamp))));
         }
-        let pages = Arc::new(Fork(workspace.overlay.clone()));
+        let pages = Arc::new(Shadow(workspace.overlay.clone()));
         let (mut view, mut deps) =
             (View::new(seen.clone(), workspace.dir.clone(), pages), Vec::new());
         let has_seen = |stamp: HlcTimestamp| stamp.origin == term || seen.holds(stamp);

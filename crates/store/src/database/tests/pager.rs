@@ -14,7 +14,7 @@ const LANES: usize = 4;
 
 type Rows = BTreeMap<i64, Vec<u8>>;
 
-/// A pager over a file that has a table for each lane, or over a fork of that.
+/// A pager over a file that has a table for each lane, or over a shadow of that.
 struct Bench {
     conn: Connection,
     pager: Shared,
@@ -22,7 +22,7 @@ struct Bench {
 }
 
 impl Bench {
-    fn open(path: &Path, is_fork: bool) -> Self {
+    fn open(path: &Path, is_shadow: bool) -> Self {
         let mut db = Database::open(path).unwrap();
         for lane in 0..LANES {
             let create = format!(
@@ -31,12 +31,12 @@ impl Bench {
             );
             db.connection().execute_batch(&create).unwrap();
         }
-        let (pager, live) = if is_fork {
+        let (pager, live) = if is_shadow {
             let dir = path.parent().unwrap();
             let still = db.still(dir).unwrap().finish().unwrap();
             // The still lasts only while its file is open.
             std::mem::forget(db);
-            (workspace::fork_with_pager(still, dir).unwrap().0, None)
+            (workspace::shadow_with_pager(still, dir).unwrap().0, None)
         } else {
             drop(db);
             let repaired = durable::lock_and_repair(path, Purpose::Write, PageScan::All).unwrap();
@@ -84,10 +84,10 @@ fn churn(lane: &mut lane::Lane<'_>, table: &Table, rows: &mut Rows, mut rng: Rng
 #[test]
 fn lanes_edit_one_batch_beside_rollbacks_and_batches_that_do_not_show_yet() {
     for seed in meshrow_seeds::seeds(0..4) {
-        let (dir, mut rng, is_fork) =
+        let (dir, mut rng, is_shadow) =
             (tempfile::tempdir().unwrap(), Rng::with_seed(seed), seed % 4 == 3);
         let path = dir.path().join("data.db");
-        let mut bench = Bench::open(&path, is_fork);
+        let mut bench = Bench::open(&path, is_shadow);
         let load = |lane| Table::load(&bench.conn, &format!("t{lane}")).unwrap();
         let mut tables = Vec::from_iter((0..LANES).map(load));
         let (mut model, mut waiting) = (vec![Rows::new(); LANES], Vec::<Unshown>::new());
@@ -111,7 +111,7 @@ fn lanes_edit_one_batch_beside_rollbacks_and_batches_that_do_not_show_yet() {
                 };
                 pager.in_lanes(LANES, round).unwrap();
             }
-            if !is_fork && rng.u8(..4) == 0 {
+            if !is_shadow && rng.u8(..4) == 0 {
                 pager.roll_back();
             } else {
                 waiting.extend(pager.end().unwrap());
@@ -125,7 +125,7 @@ fn lanes_edit_one_batch_beside_rollbacks_and_batches_that_do_not_show_yet() {
         if let Some(live) = bench.live.take() {
             drop((tables, bench));
             live.close().unwrap();
-            // That checks every page against the seal.
+            // That checks every page against the imprint.
             Database::open(&path).unwrap();
         }
     }
@@ -133,9 +133,9 @@ fn lanes_edit_one_batch_beside_rollbacks_and_batches_that_do_not_show_yet() {
 
 #[test]
 fn a_batch_in_which_two_lanes_have_written_one_page_is_never_committed() {
-    for (is_fork, has_frame) in [(false, false), (false, true), (true, false)] {
+    for (is_shadow, has_frame) in [(false, false), (false, true), (true, false)] {
         let dir = tempfile::tempdir().unwrap();
-        let bench = Bench::open(&dir.path().join("data.db"), is_fork);
+        let bench = Bench::open(&dir.path().join("data.db"), is_shadow);
         let mut pager = bench.pager.lock();
         pager.begin().unwrap();
         if has_frame {

@@ -22,7 +22,7 @@ use crate::{Error, Result, Spool, View};
 const COPY_BYTES: usize = 1 << 20;
 /// About what a transaction takes to say what it knew.
 const KNEW_BYTES: usize = 20;
-/// A fork merges effects of this size in bulk.
+/// A shadow merges effects of this size in bulk.
 const BULK_BYTES: Threshold<usize> = threshold::Path::Sorting.at(SORTED_BYTES, 16);
 
 /// A transaction of this node, as peers must get it.
@@ -63,7 +63,7 @@ impl Replica {
         if is_alone { Ok(()) } else { Err(Error::Client(conflict()).in_statement(0)) }
     }
 
-    /// Like [`record`](Self::record), in a fork.
+    /// Like [`record`](Self::record), in a shadow.
     pub fn record_large(
         &mut self,
         conn: &Connection,

@@ -126,7 +126,7 @@ impl Replica {
         self.versions.put(&encoded, versions)
     }
 
-    /// Sets a row and its versions, in a fork that has an undated transaction.
+    /// Sets a row and its versions, in a shadow that has an undated transaction.
     pub fn restore(
         &mut self,
         conn: &Connection,

@@ -55,7 +55,7 @@ impl Gathering {
 }
 
 impl Replica {
-    /// Merges the transactions, and gives the number of each one's effects. A fork passes the folder in which its
+    /// Merges the transactions, and gives the number of each one's effects. A shadow passes the folder in which its
     /// changes to indexes may wait until the end, so that each page of an index is written once.
     pub fn apply(
         &mut self,

@@ -1,10 +1,10 @@
-//! Serialises this node's writes with its schema changes, by a lock called the *fence*.
+//! Serialises this node's writes with its schema changes, by a lock called the *barricade*.
 //!
 //! A migration is prepared before the vote and applied after it, perhaps from another node's log. A
 //! write in between could be overwritten, or appear on peers after the migration. So writes wait
-//! while the fence is up, and are refused if a voter stops answering.
+//! while the barricade is up, and are refused if a voter stops answering.
 //!
-//! A proposed decree may still pass after its client has given up, or after a restart. So the fence
+//! A proposed decree may still pass after its client has given up, or after a restart. So the barricade
 //! is kept in a file until the outcome is known.
 
 use std::path::{Path, PathBuf};
@@ -30,7 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How often the writer looks whether a write has waited that long.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-/// How a fence's wait for other nodes stands.
+/// How a barricade's wait for other nodes stands.
 #[derive(Clone, Copy)]
 struct Wait {
     /// When it began, or the voters had last all answered.
@@ -53,15 +53,15 @@ impl State {
     }
 }
 
-/// The fences that are up.
+/// The barricades that are up.
 #[derive(Default)]
-pub struct Fences {
+pub struct Barricades {
     up: Vec<Arc<State>>,
     /// When the writes that wait for a vote are looked at again.
     pub look_at: Option<Instant>,
 }
 
-impl Fences {
+impl Barricades {
     pub(crate) fn raise(&mut self, state: &Arc<State>) {
         if !self.up.iter().any(|it| Arc::ptr_eq(it, state)) {
             self.up.push(state.clone());
@@ -82,7 +82,7 @@ impl Fences {
         self.open(schema_number).filter_map(|state| Some((*state.wait.lock())?.since)).min()
     }
 
-    /// Takes note of how long ago the voters had last all answered. Says whether any fence still cares.
+    /// Takes note of how long ago the voters had last all answered. Says whether any barricade still cares.
     pub(crate) fn hear_voters(&self, ago: Option<Duration>) -> bool {
         let (now, mut cares) = (queue::now(), false);
         for state in &self.up {
@@ -97,12 +97,12 @@ impl Fences {
     }
 }
 
-/// The fences whose votes nobody awaits any more.
+/// The barricades whose votes nobody awaits any more.
 #[derive(Default)]
 pub struct Undecided {
     waiting: Mutex<Vec<Arc<State>>>,
     added: Notify,
-    /// Any fence has begun to wait for other nodes.
+    /// Any barricade has begun to wait for other nodes.
     pub(crate) drafted: Notify,
     /// Held while the file is written.
     saving: Mutex<()>,
@@ -110,21 +110,21 @@ pub struct Undecided {
 
 /// While it lives, this node's writes wait. One that is dropped after
 /// its [offer](Self::offer) stays up, for [`Disk::undecided`](crate::Disk::undecided).
-pub struct Fence {
+pub struct Barricade {
     shared: Arc<Shared>,
     state: Arc<State>,
 }
 
-impl Fence {
+impl Barricade {
     /// It blocks until every write that has begun is committed. Small ones pass a slow one until then.
     pub(crate) fn raise(shared: &Arc<Shared>) -> Result<Self, ApiError> {
         let state = Arc::<State>::default();
-        let terms = Terms { fence: Some(state.clone()), ..Terms::default() };
-        let fence = Self { shared: shared.clone(), state };
+        let terms = Terms { barricade: Some(state.clone()), ..Terms::default() };
+        let barricade = Self { shared: shared.clone(), state };
         // An empty write does not pass a slow one, so its turn comes after that.
         let empty = Work::Client(Arc::new(Request::Statements(Vec::new().into())), Duration::MAX);
         let answer = shared.submit(empty, terms)?.blocking_recv();
-        answer.map_err(|_| shared.queue.lock().refusal())?.map(|_| fence)
+        answer.map_err(|_| shared.queue.lock().refusal())?.map(|_| barricade)
     }
 
     /// From here on writes wait for other nodes, and so only while those answer.
@@ -157,19 +157,19 @@ impl Fence {
     /// Takes it down, once this node has applied its migration or that can no longer pass. It blocks.
     pub fn settle(self) {
         self.take_down();
-        // A fence that is left in the file costs the next start one vote.
+        // A barricade that is left in the file costs the next start one vote.
         save(&self.shared).unwrap_or_else(|error| tracing::warn!("cannot update {FILE}: {error}"));
     }
 
     fn take_down(&self) {
         let mut queue = self.shared.queue.lock();
-        queue.fences.up.retain(|state| !Arc::ptr_eq(state, &self.state));
+        queue.barricades.up.retain(|state| !Arc::ptr_eq(state, &self.state));
         queue.schedule.release();
         drop(queue);
         self.shared.wake.notify_one();
     }
 
-    /// Waits for a fence whose vote has an unknown outcome.
+    /// Waits for a barricade whose vote has an unknown outcome.
     pub(crate) async fn undecided(shared: &Arc<Shared>) -> Self {
         loop {
             if let Some(state) = shared.undecided.waiting.lock().pop() {
@@ -180,12 +180,12 @@ impl Fence {
     }
 }
 
-impl Drop for Fence {
+impl Drop for Barricade {
     fn drop(&mut self) {
         if self.state.base.get().is_none() {
             return self.take_down();
         }
-        if self.shared.queue.lock().fences.up.iter().any(|it| Arc::ptr_eq(it, &self.state)) {
+        if self.shared.queue.lock().barricades.up.iter().any(|it| Arc::ptr_eq(it, &self.state)) {
             self.shared.undecided.waiting.lock().push(self.state.clone());
             self.shared.undecided.added.notify_one();
         }
@@ -198,7 +198,7 @@ fn path(db_path: &Path) -> PathBuf {
 
 fn save(shared: &Shared) -> Result<(), Error> {
     let (_saving, path) = (shared.undecided.saving.lock(), path(&shared.db_path));
-    let up = shared.queue.lock().fences.up.clone();
+    let up = shared.queue.lock().barricades.up.clone();
     let offered: Vec<_> = up.iter().filter_map(|it| it.base.get()).collect();
     match offered.is_empty() {
         true => Ok(if_there(fs::remove_file(path)).map(drop)?),
@@ -206,7 +206,7 @@ fn save(shared: &Shared) -> Result<(), Error> {
     }
 }
 
-/// Raises the fences that an earlier run left. If their file cannot be read, one is raised for any schema.
+/// Raises the barricades that an earlier run left. If their file cannot be read, one is raised for any schema.
 pub fn restore(shared: &Shared) {
     let saved = match fs::read(path(&shared.db_path)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return,
@@ -215,15 +215,15 @@ pub fn restore(shared: &Shared) {
     for base in saved.unwrap_or_else(|| vec![u64::MAX]) {
         let wait = Some(Wait { since: queue::now(), is_smooth: false });
         let state = Arc::new(State { wait: wait.into(), base: base.into() });
-        shared.queue.lock().fences.up.push(state.clone());
+        shared.queue.lock().barricades.up.push(state.clone());
         shared.undecided.waiting.lock().push(state);
     }
 }
 
-/// Gives the write back, unless a fence makes it wait or refuses it. One that the writer's schema has
+/// Gives the write back, unless a barricade makes it wait or refuses it. One that the writer's schema has
 /// passed does neither: the write may have waited only for the migration to be applied.
 pub fn admit(shared: &Shared, schema_number: u64, write: Write) -> Option<Write> {
-    if shared.queue.lock().fences.up.is_empty() {
+    if shared.queue.lock().barricades.up.is_empty() {
         return Some(write);
     }
     let timeout = match &write.work {
@@ -235,11 +235,11 @@ pub fn admit(shared: &Shared, schema_number: u64, write: Write) -> Option<Write>
         Work::Replay(_) | Work::Undo(_) => Duration::MAX,
         _ => return Some(write),
     };
-    let Queue { fences, schedule, .. } = &mut *shared.queue.lock();
-    if !fences.hold_writes(schema_number) {
+    let Queue { barricades, schedule, .. } = &mut *shared.queue.lock();
+    if !barricades.hold_writes(schema_number) {
         return Some(write);
     }
-    if let Some(since) = fences.stalled_since(schema_number) {
+    if let Some(since) = barricades.stalled_since(schema_number) {
         let waited_since = |time| queue::now().saturating_sub(time);
         if waited_since(write.since.max(since)) >= PATIENCE
             || waited_since(write.since) >= timeout.max(PATIENCE)
@@ -249,7 +249,7 @@ pub fn admit(shared: &Shared, schema_number: u64, write: Write) -> Option<Write>
             let _ = write.reply.send(Err(ApiError::new(Code::NoMajority, error)));
             return None;
         }
-        fences.look_at.get_or_insert_with(|| Instant::now() + LOOK_EVERY);
+        barricades.look_at.get_or_insert_with(|| Instant::now() + LOOK_EVERY);
     }
     schedule.hold(write);
     None

@@ -1,8 +1,8 @@
 //! Keeps other programs from harming the file, or reading it when it may be torn or old.
 //!
-//! The fence is a directory with the name of SQLite's rollback journal. A new connection looks for
+//! The lockout is a directory with the name of SQLite's rollback journal. A new connection looks for
 //! such a journal unless some process holds the file's RESERVED lock, and fails if it cannot read it.
-//! So the fence stops nobody while the node holds that lock, and everybody after a crash or a power
+//! So the lockout stops nobody while the node holds that lock, and everybody after a crash or a power
 //! cut. A connection from before a crash goes on reading what the node last showed.
 //!
 //! The locks here belong to a descriptor and not to the process, so SQLite's own do not undo them.
@@ -40,7 +40,7 @@ const TIME_TO_BEGIN_READ: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_micros(200);
 
 /// While it lives, no other program writes to the file, checkpoints it or deletes its log.
-pub struct Fence {
+pub struct Lockout {
     main: Mapped,
     pub(super) index: Option<Arc<File>>,
     path: PathBuf,
@@ -48,7 +48,7 @@ pub struct Fence {
     admits: bool,
 }
 
-impl Fence {
+impl Lockout {
     /// Takes the locks, and leaves the directory as it is.
     pub fn lock(path: &Path) -> Result<Self> {
         let main = Mapped::open(path)?;
@@ -56,15 +56,15 @@ impl Fence {
             return Err(Error::Storage(format!("{} is open already", path.display())));
         }
         let dir = beside(path, "-journal");
-        let mut fence = Self { main, index: None, path: path.to_owned(), dir, admits: false };
+        let mut lockout = Self { main, index: None, path: path.to_owned(), dir, admits: false };
         // The last connection to close would checkpoint, and delete the log and its index.
-        wait_for(fence.main.file(), libc::F_RDLCK, SHARED)?;
-        fence.remove_foreign_files()?;
-        let index = fence.index.insert(fence.main.index_file(&beside(path, "-shm"))?);
+        wait_for(lockout.main.file(), libc::F_RDLCK, SHARED)?;
+        lockout.remove_foreign_files()?;
+        let index = lockout.index.insert(lockout.main.index_file(&beside(path, "-shm"))?);
         wait_for(index, libc::F_WRLCK, WRITE_AND_CHECKPOINT)?;
-        fence.main.locks().lends.store(true, SeqCst);
-        fence.main.locks().reads.turn_on(index);
-        Ok(fence)
+        lockout.main.locks().lends.store(true, SeqCst);
+        lockout.main.locks().reads.turn_on(index);
+        Ok(lockout)
     }
 
     /// Removes an index and an empty log that another user's program has made while they were missing.
@@ -152,7 +152,7 @@ impl Fence {
         Ok(())
     }
 
-    /// Call it when the file is synced. The fence stays unless the file was fit to be read.
+    /// Call it when the file is synced. The lockout stays unless the file was fit to be read.
     pub fn lower(&self) -> io::Result<()> {
         if !self.admits {
             return Ok(());
@@ -192,7 +192,7 @@ impl Fence {
     }
 
     /// Whether another program is reading the file, or has its log open. A connection of this process
-    /// must have done so, since its lock stands in for the fence's meanwhile.
+    /// must have done so, since its lock stands in for the lockout's meanwhile.
     pub fn is_shared(&self) -> Result<bool> {
         Ok(holder(self.main.file())?.is_some())
     }
@@ -218,7 +218,7 @@ impl Fence {
     }
 }
 
-impl Drop for Fence {
+impl Drop for Lockout {
     fn drop(&mut self) {
         self.main.locks().lends.store(false, SeqCst);
         self.main.locks().reads.turn_off();
@@ -246,10 +246,10 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn of(fence: &Fence) -> io::Result<Self> {
-        let _wal = Mapped::open(&beside(&fence.path, "-wal"))?;
-        fence.main.locks().is_kept.store(true, SeqCst);
-        Ok(Self { main: fence.main.clone(), index: fence.index.clone(), _wal })
+    pub fn of(lockout: &Lockout) -> io::Result<Self> {
+        let _wal = Mapped::open(&beside(&lockout.path, "-wal"))?;
+        lockout.main.locks().is_kept.store(true, SeqCst);
+        Ok(Self { main: lockout.main.clone(), index: lockout.index.clone(), _wal })
     }
 }
 
@@ -294,7 +294,7 @@ pub(super) fn is_served(file: &File) -> io::Result<bool> {
     Ok(i32::from(holder.l_type) != libc::F_UNLCK)
 }
 
-/// Takes away the fence of a file that is gone, or that is to be taken as it is.
+/// Takes away the lockout of a file that is gone, or that is to be taken as it is.
 pub(super) fn remove(path: &Path) -> io::Result<()> {
     let dir = beside(path, "-journal");
     if dir.is_dir() { fs::remove_dir_all(dir) } else { Ok(()) }

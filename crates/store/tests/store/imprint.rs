@@ -86,7 +86,7 @@ fn a_closed_file_with_a_flipped_bit_an_old_page_or_no_end_is_damaged() {
         match round {
             0 => bytes[stale.clone()].copy_from_slice(&old[stale.clone()]),
             1 => bytes.truncate(sound.len() - 2048),
-            // The page size, the format, whose file it is, and the seal.
+            // The page size, the format, whose file it is, and the imprint.
             2..7 => bytes[[16, 63, 70, 75, 83][round - 2]] ^= 4,
             _ => bytes[rng.usize(100..sound.len())] ^= 1 << rng.u8(..8),
         }
@@ -200,7 +200,7 @@ fn a_file_that_is_longer_than_its_database_takes_writes() {
 }
 
 #[test]
-fn a_program_that_writes_while_a_file_gets_its_first_seal_does_no_harm() {
+fn a_program_that_writes_while_a_file_gets_its_first_imprint_does_no_harm() {
     for _ in 0..10 {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("data.db");

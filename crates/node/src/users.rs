@@ -1,4 +1,4 @@
-//! The tokens file, which has a client's name, role, token and grants on each line.
+//! The file of access tokens, which has a client's name, role, access token and grants on each line.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ const MIN_TOKEN_BYTES: usize = 16;
 /// One line of the tokens file.
 pub struct User {
     pub caller: Caller,
-    pub token: String,
+    pub access_token: String,
 }
 
 impl User {
@@ -26,14 +26,14 @@ impl User {
         self.caller.remove();
     }
 
-    pub(crate) fn has_token(&self, token: &str) -> bool {
-        self.token.as_bytes().ct_eq(token.as_bytes()).into()
+    pub(crate) fn has_access_token(&self, token: &str) -> bool {
+        self.access_token.as_bytes().ct_eq(token.as_bytes()).into()
     }
 
     pub(crate) fn has_same_line(&self, other: &Self) -> bool {
         let [own, its] =
             [self, other].map(|it| (it.caller.name(), it.caller.role(), it.caller.grants()));
-        own == its && self.token == other.token
+        own == its && self.access_token == other.access_token
     }
 }
 
@@ -50,7 +50,10 @@ pub(crate) fn parse(text: &str) -> Result<Vec<Arc<User>>> {
             _ => bail!("line {number} is not `NAME ROLE TOKEN [GRANT]...`"),
         };
         ensure!(
-            users.iter().all(|it| it.caller.name() != user.caller.name() && it.token != user.token),
+            users
+                .iter()
+                .all(|it| it.caller.name() != user.caller.name()
+                    && it.access_token != user.access_token),
             "line {number} repeats an earlier name or token"
         );
         users.push(Arc::new(user));
@@ -69,7 +72,7 @@ fn user(name: &str, role: &str, token: &str, words: &[&str]) -> Result<User> {
         "a token needs at least {MIN_TOKEN_BYTES} printable ASCII characters"
     );
     let caller = Caller::new(name, role, grants(role, words)?);
-    Ok(User { caller, token: token.into() })
+    Ok(User { caller, access_token: token.into() })
 }
 
 fn grants(role: Role, words: &[&str]) -> Result<Grants> {
@@ -130,7 +133,10 @@ mod tests {
             "# Clients\r\n\r\nproxy\tREAD  0123456789abcdef # edge\r\nops admin 0123456789abcdeg";
         let [proxy, ops] = &parse(text).unwrap()[..] else { panic!("there are two") };
         assert_eq!((proxy.caller.role(), ops.caller.role()), (Role::Read, Role::Admin));
-        assert!(proxy.has_token("0123456789abcdef") && !proxy.has_token("0123456789abcde"));
+        assert!(
+            proxy.has_access_token("0123456789abcdef")
+                && !proxy.has_access_token("0123456789abcde")
+        );
     }
 
     #[test]

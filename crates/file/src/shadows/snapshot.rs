@@ -18,7 +18,7 @@ use rusqlite::{Connection, OpenFlags};
 use crate::Result;
 use crate::durable::drain::{Drain, Lease, ReadKind};
 use crate::file::vfs;
-use crate::integrity::seal;
+use crate::integrity::imprint;
 
 const FILE_HEADER: usize = 100;
 const LOG_HEADER: u64 = 32;
@@ -94,7 +94,8 @@ impl Snapshot {
     /// To ask SQLite would have it parse the whole schema, which this connection has no other use for.
     fn count_pages(&self) -> Result<u32> {
         let mut header = [0; FILE_HEADER];
-        let stated = self.read(1, 0, &mut header).ok().and_then(|()| seal::believed_pages(&header));
+        let stated =
+            self.read(1, 0, &mut header).ok().and_then(|()| imprint::believed_pages(&header));
         stated.map_or_else(|| number(&self.conn, "PRAGMA page_count"), Ok)
     }
 

@@ -17,22 +17,22 @@ use crate::{PageSnapshot, Result};
 
 /// A connection to the still's pages. It copies nothing and holds no read open on the file. What it
 /// writes is its own, and is kept in a nameless file in `dir`.
-pub fn fork(still: Arc<PageSnapshot>, dir: &Path) -> Result<Connection> {
-    Ok(fork_with_pages(still, dir)?.0)
+pub fn shadow(still: Arc<PageSnapshot>, dir: &Path) -> Result<Connection> {
+    Ok(shadow_with_pages(still, dir)?.0)
 }
 
-pub fn fork_with_pages(base: Arc<dyn Pages>, dir: &Path) -> Result<(Connection, Arc<Fork>)> {
+pub fn shadow_with_pages(base: Arc<dyn Pages>, dir: &Path) -> Result<(Connection, Arc<Shadow>)> {
     let (conn, overlay) = layer::connect(dir)?;
     overlay.lock().lay_over(base)?;
     // Otherwise each statement outside a transaction would read the header again.
     conn.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
-    Ok((conn, Arc::new(Fork(overlay))))
+    Ok((conn, Arc::new(Shadow(overlay))))
 }
 
 /// The pages of a private database.
-pub struct Fork(pub layer::Shared);
+pub struct Shadow(pub layer::Shared);
 
-impl Pages for Fork {
+impl Pages for Shadow {
     fn bytes(&self) -> u64 {
         self.0.lock().len
     }

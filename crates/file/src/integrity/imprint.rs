@@ -1,17 +1,17 @@
-//! The seal in the first page's header.
+//! The imprint in the first page's header.
 //!
-//! Each commit ends with the first page, whose seal sums up every page. So the file proves by itself
-//! that it is exactly one commit, whoever checkpointed it. The seal also marks the file read-only for
+//! Each commit ends with the first page, whose imprint sums up every page. So the file proves by itself
+//! that it is exactly one commit, whoever checkpointed it. The imprint also marks the file read-only for
 //! any other SQLite, or unreadable while it is hidden. The node's own connections are shown the page without it.
 //!
-//! The seal uses these bytes of the header:
+//! The imprint uses these bytes of the header:
 //!
 //! - 18: 3, which makes SQLite treat the file as read-only.
 //! - 19: 3 while the node rebuilds the file or replaces its tables, which makes SQLite refuse it.
 //!   Otherwise 1, or 2 before the fleet's format 4.
 //! - 72 to 79: The digest, big-endian.
 //! - 80 to 83: A count of commits, big-endian, which wraps.
-//! - 84 to 91: Filler that leaves the page's checksum in the WAL as it would be with no seal.
+//! - 84 to 91: Filler that leaves the page's checksum in the WAL as it would be with no imprint.
 //!
 //! A page's checksum is the low 32 bits of its XXH3-64, or 1 if those are 0. The digest is a sum,
 //! modulo 2^64, of XXH3-64 hashes:
@@ -29,11 +29,11 @@
 //! one byte.
 //!
 //! `data.db-checksums` has each page's checksum, little-endian, from page 1 on. It is written
-//! whenever a page journal is removed, and believed only if it adds up to the seal with the
+//! whenever a page journal is removed, and believed only if it adds up to the imprint with the
 //! remaining journals' hashes.
 //!
-//! A file with zeros in bytes 72 to 83 has no seal. Such are backups, snapshots and the files of
-//! version 0.1.0. A node seals one when it opens it, and drops any statistics that `ANALYZE` has
+//! A file with zeros in bytes 72 to 83 has no imprint. Such are backups, snapshots and the files of
+//! version 0.1.0. A node imprints one when it opens it, and drops any statistics that `ANALYZE` has
 //! left in it.
 
 use std::ops::Range;
@@ -104,7 +104,7 @@ pub(crate) fn commits(first: &[u8]) -> u32 {
     number(first, COMMITS) as u32
 }
 
-pub(crate) fn is_sealed(header: &[u8]) -> bool {
+pub(crate) fn is_imprinted(header: &[u8]) -> bool {
     header[DIGEST.start..COMMITS.end].iter().any(|byte| *byte != 0)
 }
 
@@ -112,7 +112,7 @@ pub(crate) fn is_hidden(header: &[u8]) -> bool {
     header[READ_VERSION] == UNKNOWN_VERSION
 }
 
-/// Makes SQLite refuse the file. The seal no longer matches.
+/// Makes SQLite refuse the file. The imprint no longer matches.
 pub(crate) fn hide(header: &mut [u8]) {
     header[READ_VERSION] = UNKNOWN_VERSION;
     header[CHANGES] = !header[CHANGES_COPY];
@@ -124,10 +124,10 @@ pub(crate) fn needs_wal(header: &[u8]) -> bool {
 }
 
 pub(crate) fn is_guarded(header: &[u8]) -> bool {
-    is_sealed(header) && [STANDS_ALONE, NEEDS_WAL].contains(&header[READ_VERSION])
+    is_imprinted(header) && [STANDS_ALONE, NEEDS_WAL].contains(&header[READ_VERSION])
 }
 
-/// Says in a sealed file's own header whether SQLite may read it without its log. The seal still
+/// Says in an imprinted file's own header whether SQLite may read it without its log. The imprint still
 /// matches. The count of changes makes connections without a log read the header again.
 pub(crate) fn set_needs_wal(header: &mut [u8], needs_wal: bool) {
     if !is_hidden(header) {
@@ -136,7 +136,7 @@ pub(crate) fn set_needs_wal(header: &mut [u8], needs_wal: bool) {
     }
 }
 
-/// A sealed first page without what [`set_needs_wal`] has done to it, wholly or in part.
+/// An imprinted first page without what [`set_needs_wal`] has done to it, wholly or in part.
 pub(crate) fn unguarded(first: &[u8]) -> Vec<u8> {
     let mut first = first.to_vec();
     unguard(&mut first);
@@ -152,7 +152,7 @@ fn unguard(header: &mut [u8]) {
     }
 }
 
-/// Whether the seal is that of a database whose other pages have this total.
+/// Whether the imprint is that of a database whose other pages have this total.
 pub(crate) fn matches(first: &[u8], total: u64) -> bool {
     number(first, DIGEST) == digest(first, total)
 }

@@ -47,7 +47,7 @@ const ENDURED: (u32, u32) = (4, 8);
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sample {
     pub sent: u64,
-    /// One that was overtaken counts as lost, and is made up for in the next sample.
+    /// One that was overtaken by far counts as lost, and is made up for in a later sample.
     pub lost: i64,
     pub bytes: usize,
     pub queue: Duration,
@@ -206,6 +206,11 @@ impl Gauge {
     /// The bytes a second to which small writes are held.
     pub fn rate(&self) -> Option<f64> {
         self.pace.rate()
+    }
+
+    /// Whether the path itself holds its sender back, and has more than a short queue.
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.rate().is_some() || !self.is_shorter_than(NO_COPIES, now)
     }
 
     pub fn has_room_for_spares(&self, now: Instant) -> bool {

@@ -16,7 +16,8 @@
 //! - Blocked path: After 16 probes in a row go unanswered. Probes go on, with gaps that double
 //!   from 0.2 to 25 s.
 //! - Long frame: Over 4,800 bytes, or over 75 KiB on a lossy path.
-//! - Full window: At most 128 KiB may be unreported. On a lossy or full path, the frame waits instead.
+//! - Full window: At most 128 KiB may be unreported. On a lossy path that is 512, and there or on a
+//!   full one the frame waits instead. For a queue of under 50 ms, it waits half a round trip at most.
 //!
 //! A frame goes both ways while a report is overdue, which it is after 1.5 round trips and 100 ms.
 //! On a lossy path that takes six unanswered probes.

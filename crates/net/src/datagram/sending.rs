@@ -13,7 +13,7 @@ use super::{
     parts::{FEW_PARTS, Label, MOST_PARTS, PART},
     report::{REPORT_GAP, Report},
     tunnel::{Entrance, SPAN},
-    window::Window,
+    window::{self, Window},
 };
 use crate::Lane;
 
@@ -23,6 +23,8 @@ const KEY_LIFE: u64 = 1 << 27;
 const OVERHEAD: usize = 28 + HEADER + TAG;
 /// The most pieces that may wait for a troubled path.
 const MOST_WAITING: usize = 1024;
+/// So many are half a round trip's worth. A longer wait here would pass for a jam on the path.
+const FEW_WAITING: usize = window::SIZE / 2 / PART;
 /// A paced sender may be this far ahead of its rate.
 const BURST: Duration = Duration::from_millis(10);
 /// A piece that has been lost this often may be too large for the path.
@@ -128,7 +130,9 @@ impl Sending {
             && self.waiting.is_empty()
             && self.free_at() <= now;
         // TCP would do worse on a lossy path, and would only add to a full one.
-        let shuns_stream = self.window.is_lossy || self.is_stamped && self.gauge.is_queued(now);
+        let may_wait = self.waiting.len() < FEW_WAITING || self.gauge.is_full(now);
+        let shuns_stream =
+            self.window.is_lossy || self.is_stamped && self.gauge.is_queued(now) && may_wait;
         let is_short = frame.len() <= FEW_PARTS * PART;
         let is_spare = lane == Lane::Spare;
         if !self.window.is_open() || count > MOST_PARTS {
@@ -216,6 +220,7 @@ impl Sending {
             self.window.is_proven = false;
             self.send_probe(true, now);
         }
+        self.window.is_wide = is_lossy && !self.gauge.is_queued(now) && !self.gauge.is_full(now);
         let copies = self.gauge.copies(1, self.window.round_trip(), now);
         // On a full path, a repeat only takes the place of a datagram that has left it.
         let is_full = self.gauge.is_queued(now) || self.gauge.is_overwhelmed(now);

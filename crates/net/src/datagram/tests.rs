@@ -145,6 +145,29 @@ fn random_loss_does_not_slow_a_stream() {
 }
 
 #[test]
+fn datagrams_that_are_overtaken_do_not_make_a_path_lossy() {
+    // Twice a second, 8 ms of them are held up for a little longer.
+    let link = |now: Duration, _| Some(if now.as_millis() % 500 < 8 { 12 } else { 0 } * MILLI);
+    let outcome = run_one(writes(1000.0, 4000), 48 * MILLI, Box::new(link), lossy(0));
+    assert_eq!(outcome.times.len() + outcome.diverted, outcome.offered);
+    assert_eq!(outcome.times.last(), Some(&(60 * MILLI)), "none waited for the window");
+}
+
+#[test]
+fn a_busy_stream_does_not_queue_in_its_sender_for_a_short_queue_on_the_path() {
+    let link = |now: Duration, _| Some(if now.as_millis() % 2000 < 300 { 15 } else { 0 } * MILLI);
+    let outcome = run_one(writes(1000.0, 4000), 48 * MILLI, Box::new(link), lossy(0));
+    assert_eq!(outcome.times.len() + outcome.diverted, outcome.offered);
+    assert!(outcome.times.last() < Some(&(200 * MILLI)), "{:?}", outcome.times.last());
+}
+
+#[test]
+fn a_lossy_path_carries_more_than_a_sound_ones_window() {
+    let outcome = run_one(writes(1000.0, 3500), 48 * MILLI, lossy(5), lossy(5));
+    assert!(outcome.within(0.97) < 100 * MILLI, "{:?}", outcome.within(0.97));
+}
+
+#[test]
 fn copies_hide_heavy_loss_on_a_long_path_and_light_loss_gets_none() {
     for (percent, most_copies) in [(1, 1.1), (10, 3.1), (20, 4.1), (30, 5.1)] {
         for rate in [5.0, 150.0] {

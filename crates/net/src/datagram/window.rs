@@ -11,7 +11,11 @@ use super::{
 };
 
 /// Bytes of frames that may be on their way: half of what a receiver's default buffer holds.
-const SIZE: usize = 128 << 10;
+pub(super) const SIZE: usize = 128 << 10;
+/// On a lossy path TCP cannot take the rest. While nothing shows that it is full, this many may be.
+const WIDE_SIZE: usize = 4 * SIZE;
+/// A missing datagram may only have been overtaken, until one has come that left this much later.
+const OVERTAKING: Duration = Duration::from_millis(20);
 /// Each report is one more packet, so on a sound path a stream asks for one only this often, and a
 /// thin one more seldom still.
 const ASK_GAP: Duration = Duration::from_millis(500);
@@ -62,9 +66,12 @@ pub(super) struct Window {
     has_sent_long: bool,
     probe_gap: Duration,
     round_trip: Least<Duration>,
-    /// The datagrams that had been sent and received at the last report.
+    /// The datagrams that had been sent at the last report, and those that had not been lost.
     reported: (u64, u32),
+    /// The missing ones that may yet come, and when they left.
+    overtaken: Vec<(u64, Instant)>,
     pub is_lossy: bool,
+    pub is_wide: bool,
     /// A probe has been answered since it became lossy. So it does not just lose the long datagrams.
     pub is_proven: bool,
 }
@@ -86,7 +93,9 @@ impl Window {
             probe_gap: Duration::ZERO,
             round_trip: Least::over(BASE_LIFE),
             reported: (0, 0),
+            overtaken: Vec::new(),
             is_lossy: false,
+            is_wide: false,
             is_proven: false,
         }
     }
@@ -114,7 +123,7 @@ impl Window {
     }
 
     pub fn has_room(&self, bytes: usize) -> bool {
-        self.is_open && self.used + bytes <= SIZE
+        self.is_open && self.used + bytes <= if self.is_wide { WIDE_SIZE } else { SIZE }
     }
 
     /// Whether the next datagram should ask for a report.
@@ -208,6 +217,13 @@ impl Window {
         let later = self.next.checked_sub(report.number + 1)? as usize;
         let sent_at = self.flights.iter().nth_back(later)?.at;
         let landed = self.flights.len() - later;
+        let may_come = |(number, at): &(u64, Instant)| {
+            *at + OVERTAKING > sent_at && report.has(*number) == Some(false)
+        };
+        let numbers = report.number + 1 - landed as u64..report.number;
+        self.overtaken.retain(may_come);
+        self.overtaken.extend(numbers.zip(self.flights.iter().map(|it| it.at)).filter(may_come));
+        let received = report.received.wrapping_add(self.overtaken.len() as u32);
         let bytes = (0..landed).filter_map(|_| self.land()).map(|it| usize::from(it.bytes)).sum();
         self.silent_since = (self.last_ask.0 > report.number).then_some(now);
         self.is_overdue = false;
@@ -215,9 +231,9 @@ impl Window {
         // The receiver's figure leaves out the way back, but a jump of either clock could mislead it.
         let both_ways = took - self.round_trip.add(took, now);
         let queue = report.queue.map_or(both_ways, |queue| queue.min(both_ways));
-        let last = std::mem::replace(&mut self.reported, (report.number + 1, report.received));
+        let last = std::mem::replace(&mut self.reported, (report.number + 1, received));
         let sent = self.reported.0 - last.0;
-        let lost = sent as i64 - i64::from(report.received.wrapping_sub(last.1) as i32);
+        let lost = sent as i64 - i64::from(received.wrapping_sub(last.1) as i32);
         was_open.then_some(Sample { sent, lost: lost.max(-(THIN as i64)), bytes, queue })
     }
 

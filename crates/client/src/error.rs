@@ -62,7 +62,10 @@ impl Error {
         let cause = root.last().map(ToString::to_string).unwrap_or_default();
         // hyper takes a TLS alert for the first line of a reply.
         if url.scheme() == "http" && cause.contains("invalid HTTP version") {
-            return Self::reply(url, "if the node has TLS, start its URL with https://");
+            return Self::reply(
+                url,
+                "give the HTTP port, and not the one for peers. If the node has TLS, start its URL with https://",
+            );
         }
         match error.is_connect() || error.is_builder() {
             true => Self::Unreachable { url: origin(url), cause },

@@ -53,7 +53,8 @@ impl Record {
         };
         let (word, kind) =
             TYPES.iter().find(is_named).ok_or("has a type other than A, AAAA, SRV or TXT")?;
-        let ttl = ttl.as_i64().filter(|it| (0..=i32::MAX.into()).contains(it));
+        let ttl = ttl.as_i64().or_else(|| ttl.as_str()?.trim().parse().ok());
+        let ttl = ttl.filter(|it| (0..=i32::MAX.into()).contains(it));
         let ttl = ttl.ok_or("needs a ttl from 0 to 2147483647 seconds")? as u32;
         let data =
             value.as_str().ok_or("it is not text".into()).and_then(|it| data(*kind, it.trim()));

@@ -114,6 +114,13 @@ fn a_record_stays_until_the_last_row_that_gives_it_goes() {
 }
 
 #[test]
+fn a_ttl_may_be_a_number_in_a_text_column() {
+    let of = |ttl: Value| Record::of(&["a".into(), "A".into(), "10.0.0.1".into(), ttl]);
+    assert!(of("5\r".into()).unwrap() == of(5.into()).unwrap());
+    assert!(of("5m".into()).is_err() && of("-1".into()).is_err());
+}
+
+#[test]
 fn a_bad_row_says_what_is_wrong() {
     let (label, text) = ("x".repeat(64), format!("\"{}\"", "x".repeat(256)));
     let huge = format!("\"{}\" ", "x".repeat(255)).repeat(300);

@@ -1,7 +1,10 @@
 //! Other programs that a command runs for its user.
 
 use std::ffi::{OsStr, OsString};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
 use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 use std::process::ExitStatus;
 use std::sync::OnceLock;
 
@@ -27,6 +30,24 @@ pub fn command(program: impl AsRef<OsStr>) -> Command {
         None => command.env_remove("TZ"),
     };
     command
+}
+
+/// What to say when `program` does not start. For a script with Windows' line endings, the system
+/// only says that there is no such file.
+pub fn cannot_run(program: &OsStr) -> String {
+    let mut first = Vec::new();
+    if Path::new(program).is_file() {
+        let _ = File::open(program)
+            .and_then(|file| BufReader::new(file.take(256)).read_until(b'\n', &mut first));
+    }
+    let hint = if first.starts_with(b"#!") && first.ends_with(b"\r\n") {
+        ", whose lines end in CRLF and not in LF"
+    } else if !Path::new(program).exists() && program.as_encoded_bytes().contains(&b' ') {
+        ", which is taken as one name (for a shell's command, write sh -c before it)"
+    } else {
+        ""
+    };
+    format!("cannot run {program:?}{hint}")
 }
 
 /// The status as a shell reports it.

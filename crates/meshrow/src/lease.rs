@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::child::{self, LOST, STOPPING, signals};
-use crate::target::Target;
+use crate::target::{Target, parse_ttl};
 use crate::terminal::remark;
 
 /// The time between two checks, or two tries to register.
@@ -37,8 +37,8 @@ enum Verb {
 #[derive(clap::Args)]
 struct Run {
     /// How long the lease outlasts its last renewal, from 2 to 60
-    #[arg(long, default_value_t = 10, value_name = "SECONDS")]
-    ttl: u64,
+    #[arg(long, default_value_t = 10, value_name = "SECONDS", value_parser = parse_ttl::<2, 60>)]
+    ttl: u32,
     /// Insert the lease's rows with this statement, in which ? is its id. It may be repeated. If the
     /// lease is lost, a new one is registered, and the command goes on
     #[arg(long, value_name = "SQL")]
@@ -66,7 +66,7 @@ impl Run {
             let signals = signals()?;
             let mut command = child::command(&self.command[0]);
             let child = command.args(&self.command[1..]).env("MESHROW_LEASE", lease.id()).spawn();
-            Ok((child.with_context(|| format!("cannot run {:?}", self.command[0]))?, signals))
+            Ok((child.with_context(|| child::cannot_run(&self.command[0]))?, signals))
         };
         let (mut child, mut signals) = match started.await {
             Ok(started) => started,
@@ -95,7 +95,7 @@ impl Run {
     async fn first_lease(&self, client: &Client) -> Result<Lease> {
         let began = Instant::now();
         loop {
-            match client.lease(self.ttl).await {
+            match client.lease(self.ttl.into()).await {
                 Err(error)
                     if error.code().is_some_and(Code::is_retryable)
                         && began.elapsed() < PATIENCE =>
@@ -146,7 +146,7 @@ impl Run {
             end(lease, ()).await;
             loop {
                 sleep(GAP).await;
-                if let Ok(new) = client.lease(self.ttl).await {
+                if let Ok(new) = client.lease(self.ttl.into()).await {
                     break *lease = new;
                 }
             }
@@ -161,6 +161,7 @@ impl Run {
                 std::future::pending().await
             };
         };
+        let mut has_told = false;
         loop {
             let mut shell = child::command("sh");
             shell
@@ -169,9 +170,21 @@ impl Run {
                 .stdout(Stdio::null())
                 .stderr(Stdio::null());
             let status =
-                timeout(Duration::from_secs(self.ttl), shell.kill_on_drop(true).status()).await;
+                timeout(Duration::from_secs(self.ttl.into()), shell.kill_on_drop(true).status())
+                    .await;
             if matches!(status, Ok(Ok(status)) if status.success()) == passes {
                 return;
+            }
+            if passes && !std::mem::replace(&mut has_told, true) {
+                let why = match status {
+                    Ok(Ok(status)) if status.code() == Some(127) => {
+                        "names a missing program".into()
+                    }
+                    Ok(Ok(status)) => format!("ends with {status}"),
+                    Ok(Err(error)) => format!("cannot run: {error}"),
+                    Err(_) => "takes a whole TTL".into(),
+                };
+                remark(format!("not registered yet, since the check {why}"));
             }
             sleep(GAP).await;
         }

@@ -15,7 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::child::{self, LOST};
-use crate::target::{Target, parse_seconds};
+use crate::target::{Target, parse_seconds, parse_ttl};
 use crate::terminal::remark;
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS meshrow_locks (name TEXT PRIMARY KEY, holder TEXT, \
@@ -41,10 +41,11 @@ const PATIENCE: Duration = Duration::from_secs(5);
 #[derive(clap::Args)]
 pub struct Args {
     /// Any text. Commands that give the same one take turns
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
     name: String,
     /// How long the lock outlasts a holder that has vanished, from 3 to 3600
     #[arg(long, default_value_t = 15, value_name = "SECONDS")]
-    #[arg(value_parser = clap::value_parser!(u32).range(3..=3600))]
+    #[arg(value_parser = parse_ttl::<3, 3600>)]
     ttl: u32,
     /// Wait this long for a holder to finish
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
@@ -197,7 +198,7 @@ impl Lock<'_> {
         let mut command = child::command(program);
         command.args(&self.args.command[1..]).env("MESHROW_FENCE", fence.to_string());
         let command = command.process_group(group.as_raw_nonzero().get()).spawn();
-        let mut command = command.with_context(|| format!("cannot run {program:?}"))?;
+        let mut command = command.with_context(|| child::cannot_run(program))?;
         let mut hold = std::pin::pin!(self.hold(taken));
         loop {
             tokio::select! {

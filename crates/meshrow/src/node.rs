@@ -4,7 +4,7 @@ use std::io::{IsTerminal, stderr};
 use std::path::PathBuf;
 
 pub use meshrow_node::Options as Args;
-use meshrow_node::{LogFormat, log_queue};
+use meshrow_node::{Config, LogFormat, log_queue};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
@@ -33,8 +33,18 @@ pub struct RestoreArgs {
     node: Args,
 }
 
+/// The settings for a command that makes a member's directory, which a follower could not start on.
+fn of_member(args: Args) -> anyhow::Result<Config> {
+    let config = args.resolve()?;
+    anyhow::ensure!(
+        config.follow.is_none(),
+        "a follower gets its rows from its upstreams: start it with `meshrow node`, on an empty directory"
+    );
+    Ok(config)
+}
+
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
-    let config = args.node.resolve()?;
+    let config = of_member(args.node)?;
     start_logs(config.log_format)?;
     let backup = InputFile::named(&args.file)?;
     match args.new_fleet {
@@ -52,7 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 pub fn init(args: InitArgs) -> anyhow::Result<()> {
-    let config = args.node.resolve()?;
+    let config = of_member(args.node)?;
     start_logs(config.log_format)?;
     match args.from_existing {
         true => meshrow_node::init_from_existing(&config),

@@ -128,6 +128,27 @@ fn parse_params(json: &str) -> Result<Params, serde_json::Error> {
     serde_json::from_str(json)
 }
 
+/// A time with its sign, in seconds. A bare number is seconds too.
+pub fn parse_signed_seconds(text: &str) -> anyhow::Result<f64> {
+    let units = [("ms", 1e-3), ("s", 1.0), ("m", 60.0), ("h", 3600.0), ("d", 86_400.0), ("", 1.0)];
+    let seconds = units
+        .iter()
+        .find_map(|(unit, seconds)| Some(text.strip_suffix(unit)?.parse::<f64>().ok()? * seconds));
+    seconds.filter(|it| it.is_finite()).context("expected a time such as 250ms, 30s, 10m or 2h")
+}
+
 pub fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
-    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+    let seconds = parse_signed_seconds(text)?;
+    anyhow::ensure!(seconds >= 0.0, "it cannot be negative");
+    Duration::try_from_secs_f64(seconds).ok().context("it is too long")
+}
+
+/// A whole number of seconds, from `LEAST` to `MOST`.
+pub fn parse_ttl<const LEAST: u32, const MOST: u32>(text: &str) -> anyhow::Result<u32> {
+    let seconds = parse_signed_seconds(text)?;
+    anyhow::ensure!(
+        seconds.fract() == 0.0 && (LEAST.into()..=MOST.into()).contains(&seconds),
+        "it must be a whole number of seconds from {LEAST} to {MOST}"
+    );
+    Ok(seconds as u32)
 }

@@ -461,6 +461,38 @@ fn a_misspelt_variable_is_refused() {
 }
 
 #[test]
+fn a_followers_settings_found_no_fleet() {
+    let dir = tempfile::tempdir().unwrap();
+    let data = dir.path().join("data");
+    let flags = ["--dir", data.to_str().unwrap(), "--follow", "http://127.0.0.1:7480"];
+    for command in [&["init"][..], &["init", "--from-existing"], &["restore", "backup.db"]] {
+        meshrow("", &[command, &flags].concat(), "").fails_with("start it with `meshrow node`");
+    }
+    assert!(!data.exists());
+}
+
+#[test]
+fn a_lock_takes_times_with_units_and_says_why_its_command_cannot_run() {
+    let (shell, dir) = (Shell::with_nodes(1), tempfile::tempdir().unwrap());
+    let lock = |name, ttl, program| {
+        shell.run(&["lock", name, "--ttl", ttl, "--wait", "1m", "--", program])
+    };
+    for (name, ttl, cause) in [("", "60", "<NAME>"), ("a", "2h", "to 3600"), ("a", "soon", "30s")] {
+        let refused = lock(name, ttl, "true");
+        assert!(refused.code == 2 && refused.err.contains(cause), "{}", refused.err);
+    }
+    lock("a", "2m", "true").ok();
+    assert_eq!(
+        shell.run(&["query", "--format", "json", "SELECT ttl FROM meshrow_locks"]).json()[0]["ttl"],
+        120
+    );
+    let script = dir.path().join("script");
+    std::fs::write(&script, "#!/bin/sh\r\ntrue\r\n").unwrap();
+    lock("b", "2m", script.to_str().unwrap()).fails_with("CRLF");
+    lock("c", "2m", "echo hello").fails_with("sh -c");
+}
+
+#[test]
 fn no_wrong_log_level_silences_the_log() {
     let dir = tempfile::tempdir().unwrap();
     for (levels, words) in [("warning", "error: MESHROW_LOG"), ("", "founded")] {

@@ -383,6 +383,7 @@ fn without_values(error: &toml::de::Error, text: &str) -> anyhow::Error {
     let setting = line.split_once('=').map(|(name, _)| name.trim()).filter(is_name);
     let setting = setting.map(|name| format!(", `{name}`")).unwrap_or_default();
     let why = match error.message().rsplit_once(", expected ") {
+        Some((_, "a sequence")) => "expected a list, such as [\"a\"] or [\"a\", \"b\"]".into(),
         Some((found, expected)) if found.starts_with("invalid ") => format!("expected {expected}"),
         _ => error.message().into(),
     };
@@ -436,6 +437,7 @@ mod tests {
         for (text, cause) in [
             ("nmae = 'a'", "unknown field `nmae`"),
             ("links = 'links.json'", "unknown field `links`"),
+            ("follow = 'http://a:7480'", "`follow`: expected a list"),
             ("http = '7480'", "line 1"),
             ("seeds = ['db.internal:port']", "HOST:PORT"),
             ("peer = '0.0.0.0:7481'", "set `advertise`"),

@@ -13,8 +13,8 @@ use crate::syntax::{IndexSyntax, TableSyntax, Tokens, clauses, has_words};
 use crate::{Affinity, Column, Error, RESERVED_PREFIX, Table, is_reserved, quote};
 
 pub(crate) const NO_UNIQUE: &str = "UNIQUE cannot be kept, since two nodes may each accept the \
-    same value. Make those columns the primary key, so that such rows merge into one, or use a \
-    plain index";
+    same value. Create the table WITH (consistency = 'linearizable'), so that its writes wait for \
+    the voters. Or make those columns the primary key, so that such rows merge into one";
 /// PostgreSQL's limit is 32.
 const MAX_KEY_COLUMNS: usize = 100;
 

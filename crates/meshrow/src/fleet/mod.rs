@@ -9,6 +9,8 @@ use anyhow::{Result, ensure};
 use clap::{Subcommand, ValueEnum};
 use meshrow_fleet::{Bottleneck, Cut, Fleet, LinkSettings, Verb, split_names};
 
+use crate::target::{parse_seconds, parse_signed_seconds};
+
 const DEFAULT_DIR: &str = "meshrow-fleet";
 
 #[derive(clap::Args)]
@@ -115,7 +117,7 @@ struct Names {
 #[derive(clap::Args)]
 struct Wait {
     /// How long to wait for an answer before saying what holds it up
-    #[arg(long, default_value = "20s", value_name = "TIME", value_parser = parse_wait)]
+    #[arg(long, default_value = "20s", value_name = "TIME", value_parser = parse_seconds)]
     wait: Duration,
 }
 
@@ -195,21 +197,8 @@ impl LinkFlags {
     }
 }
 
-/// A signed time in milliseconds. A bare number is seconds.
-fn parse_ms(text: &str) -> Result<i64, String> {
-    let units = [("ms", 1.0), ("s", 1e3), ("m", 60e3), ("h", 3600e3), ("d", 86_400e3), ("", 1e3)];
-    let ms = units
-        .iter()
-        .find_map(|(unit, ms)| Some(text.strip_suffix(unit)?.parse::<f64>().ok()? * ms));
-    ms.filter(|ms| ms.is_finite())
-        .map(|ms| ms.round() as i64)
-        .ok_or("expected a time such as 250ms, 30s, 10m or 2h".into())
-}
-
-fn parse_wait(text: &str) -> Result<Duration, String> {
-    u64::try_from(parse_ms(text)?)
-        .map(Duration::from_millis)
-        .map_err(|_| "a wait cannot be negative".into())
+fn parse_ms(text: &str) -> Result<i64> {
+    Ok((parse_signed_seconds(text)? * 1e3).round() as i64)
 }
 
 #[cfg(test)]

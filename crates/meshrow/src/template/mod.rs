@@ -149,6 +149,11 @@ fn draft(path: &Path, text: &str) -> Result<Option<Destination>> {
     if old.is_some() && fs::read(&path).is_ok_and(|it| it == text.as_bytes()) {
         return Ok(None);
     }
+    ensure!(
+        old.is_some() || path.symlink_metadata().is_err(),
+        "cannot write {}: it is neither an ordinary file nor a link to one",
+        path.display()
+    );
     let mut destination = Destination::new(&path, true)?;
     let mut write = || {
         destination.writer().write_all(text.as_bytes())?;

@@ -75,7 +75,26 @@ impl Templates {
         let Asked { used, is_lacking, .. } = std::mem::take(&mut *self.asked.lock());
         Attempt {
             used,
-            texts: if is_lacking { Ok(None) } else { texts.map(Some).map_err(Into::into) },
+            texts: if is_lacking {
+                Ok(None)
+            } else {
+                texts.map(Some).map_err(|it| self.explain(it))
+            },
+        }
+    }
+
+    /// MiniJinja does not say which value is undefined.
+    fn explain(&self, error: Error) -> anyhow::Error {
+        let line = || {
+            let template = self.environment.get_template(error.name()?).ok()?;
+            let line = template.source().lines().nth(error.line()?.checked_sub(1)?)?;
+            Some(format!("{:.200}", line.trim()))
+        };
+        match line().filter(|_| error.kind() == ErrorKind::UndefinedError) {
+            Some(line) => {
+                anyhow!("{error}. Check the names of the columns and variables in: {line}")
+            }
+            None => error.into(),
         }
     }
 }

@@ -199,6 +199,7 @@ fn each_mistake_is_named_and_leaves_the_file_alone() {
     for (template, job, words) in [
         ("\n{% for %}", "in:out", "(in in:out:2)"),
         ("{{ sql('SELECT id FROM items')[0].idd }}", "in:out", "undefined"),
+        ("a\n{{ sql('SELECT id FROM items')[0].idd }}\nb", "in:out", "[0].idd }}"),
         ("{{ sql('SELECT nope FROM items') }}", "in:out", "no such column: nope"),
         ("{{ sql('DELETE FROM items') }}", "in:out", "DELETE FROM items"),
         ("{{ sql('SELECT id, id FROM items') }}", "in:out", "two columns are called id"),

@@ -316,6 +316,11 @@ impl Draft {
             return self.drop_check(&name, cursor);
         } else if of_constraint || cursor.eat(&["MODIFY"]) {
             refuse!("{}", columns::FIXED);
+        } else if cursor.eat(&["SET", "("]) {
+            refuse!(
+                "a table gets its options when it is created. Create a new table WITH (…), and copy \
+                 the rows"
+            );
         }
         let verb = ["ADD", "DROP", "RENAME"].into_iter().find(|verb| cursor.eat(&[verb]));
         let is_tables = verb == Some("RENAME") && cursor.eat(&["TO"]);

@@ -75,6 +75,8 @@ fn a_refusal_shows_what_to_write() {
         ("CREATE TABLE t (a INT PRIMARY KEY) WITH (a)", "name = 'value'"),
         ("CREATE TABLE t (a INT PRIMARY KEY, CONSTRAINT meshrow_lease CHECK (a > 1))", "reserved"),
         ("ALTER TABLE bans ADD b CONSTRAINT meshrow_lease CHECK (b = b)", "when it is created"),
+        ("ALTER TABLE bans SET (consistency = 'linearizable')", "when it is created"),
+        ("CREATE TABLE t (a INT PRIMARY KEY, b INT UNIQUE)", "consistency = 'linearizable'"),
         ("DROP INDEX bans_by_expires", "needs an index that begins with expires"),
         ("DROP INDEX meshrow_leases_holder", "cannot change while instances has leases"),
         ("ALTER TABLE meshrow_leases ADD note TEXT", "cannot change while"),

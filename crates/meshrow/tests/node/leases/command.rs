@@ -83,3 +83,15 @@ fn a_command_is_registered_only_while_its_check_passes() {
     }
     assert!(child.wait().unwrap().success());
 }
+
+#[test]
+fn a_check_that_has_never_passed_says_why() {
+    let fleet = fleet_with(1, 1, INSTANCES);
+    let flags = [&REGISTER[..], &["--ttl", "1m", "--check", "./no-such-program"]].concat();
+    let mut run = command(&fleet.n(0), &flags, "exec cat");
+    let mut child = run.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    let line = lines.next().unwrap().unwrap();
+    assert!(line.contains("the check names a missing program"), "{line}");
+    assert!(child.wait().unwrap().success());
+}

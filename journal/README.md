@@ -34,7 +34,7 @@ Entries use the code's words as well as [the manual's](../docs/glossary.md). [Na
 | Effect | One row change of a transaction |
 | Engine, writer | [A node's two main parts](../docs/internals/architecture.md): the protocol, and the thread that commits |
 | Excess | A write's lag, less the network's own delay |
-| Fork | A private copy of the file, for [large work](../docs/internals/storage.md#large-work). In entries about members, a fleet's split |
+| Fork | A fleet's split. In entries about storage, what the code now calls a [shadow](../docs/internals/architecture.md#words-in-the-code). Those entries also say *seal* for an imprint, and *fence* for a barricade or a lockout |
 | Frame | One page in SQLite's write-ahead log, the WAL. In entries about the network, one message |
 | Image | An old copy of a disk. In entries about catching up, a snapshot |
 | Larkspan | [The benchmark's workload](../docs/internals/benchmark.md#the-workload) |

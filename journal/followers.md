@@ -43,6 +43,8 @@ A table is still compared if it was altered, or had over 50,000 row changes. The
 
 A follower that stops cleanly leaves its place in a file, and goes on from there with no comparison. After a crash it compares. Its log could hold the place, but a pause must forget the place for good, and replaying from an earlier one would show older rows.
 
+An upstream encodes each batch once, and keeps recent ones in 1/32 of its memory budget. A follower that falls out of those compares. A member then reads only the tables that were altered or had over 50,000 row changes, and a follower reads them all. Followers that return together share that reading.
+
 ## Returning to the first upstream
 
 Two followers that list each other must not both return, or they form a cycle until they find themselves stale.

@@ -27,6 +27,19 @@ No list can close these. A write that only an absent disk has, and a request tha
 
 A UUIDv7 has its own age. A bare key counts as 24 hours old, so one comparison serves both. Keys of lost writes that a log brings are still regained by their hashes, so a short rollback loses nothing.
 
+## Case by case
+
+| The node | An unknown UUIDv7 runs | An unknown bare key runs |
+|---|---|---|
+| Has only restarted its process, has rejoined after it was retired, or has `trust_disk` | If it is younger than the keys that the node has dropped | At once |
+| Is new, under a name that the fleet has not had | If it was made since the node started | At once |
+| Has booted | At once if it was made since the node started, and otherwise like a bare key | Once every member has reported, or else after 24 hours |
+| Has lost keys | If it was made since the node started | After 24 hours |
+
+A node loses keys when it starts on an empty directory, a copy or a backup under a name that the fleet has had, or rebuilds a damaged file. So does an old image that lacks more than its peers' logs still have, and a directory that returns after another has stood in for it. A client whose clock is slow gets 409 for that long afterwards. A disk that has moved stays in doubt until its old member is retired.
+
+A node keeps no results that are large, or that its disk lost in a rollback, and a backup keeps none that have rows. If a clock has leapt while its node was stopped, the node refuses UUIDv7s until a peer confirms the time.
+
 ## Choices within it
 
 **A key from a fast clock waits.** The first plan allowed a key to be up to S ahead. A later disk must then refuse all keys for S after its start, and so could not take fresh ones at once. Holding the request until the key's time has come makes S zero. It costs a fast client its skew, up to 1 s, and beyond that the key is refused.

@@ -39,3 +39,12 @@ So the sound copy can be replayed after the damaged one. A plain replay skips it
 ## Replays of 0.5.0
 
 Those have a key and are not in the record, since some nodes would have applied them before format 6 and some after. A node that still lists such a write finds the old traces, and names the write in an empty transaction. If 0.5.0 had already lost every trace, nothing can tell.
+
+## Rare cases
+
+- A plain replay also skips a transaction that updates a row which is not there, or inserts one that a replayed transaction deleted without its node seeing that, if an earlier run of `replay` changed the row.
+- It leaves out an insert that had lost to another stranded transaction's delete, and replays the rest of that transaction.
+- The name of a table or column that was dropped before the write was stranded is not known. `--force` then replays the rest of the transaction, and says so.
+- Transactions that were read from a file and not from the log are whole only together. If the list has any, all of it is replayed or skipped as one. Such a copy does not stand for another node's sound one.
+- If two nodes replay or discard at the same moment, one waits for the other.
+- A replay can be stranded in its turn. If only some of its writes have been replayed or discarded since, even `--force` skips it. The operator must make the rest by hand, and discard it.

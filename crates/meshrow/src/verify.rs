@@ -8,7 +8,7 @@ use meshrow_client::api::{VerifiedNode, Verify};
 
 use crate::except::Except;
 use crate::output::{Format, Printer, print_json};
-use crate::target::Target;
+use crate::target::{Target, parse_seconds};
 use crate::terminal::say;
 
 const PAUSE_BETWEEN_SCANS: Duration = Duration::from_secs(1);
@@ -16,8 +16,8 @@ const PAUSE_BETWEEN_SCANS: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct Args {
     /// Scan again for up to this long while nodes differ or do not answer
-    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
-    wait: u32,
+    #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = parse_seconds)]
+    wait: Duration,
     #[command(flatten)]
     except: Except,
     /// Print every node's row counts and hashes as JSON
@@ -28,11 +28,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let deadline = Instant::now() + Duration::from_secs(args.wait.into());
+    let began = Instant::now();
     args.target.run(async |client| {
         let verify = || client.verify_except(&args.except.members, &args.except.regions);
         let mut verdict = verify().await?;
-        while !verdict.identical && Instant::now() < deadline {
+        while !verdict.identical && began.elapsed() < args.wait {
             tokio::time::sleep(PAUSE_BETWEEN_SCANS).await;
             verdict = verify().await?;
         }

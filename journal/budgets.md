@@ -146,3 +146,9 @@ of the memory budget. Files opened for clients may fill it to three quarters.
 
 Past that, a new connection gets its refusal and is closed, and so is every connection that has shown no token within 750 ms of its
 first byte, or has sent none. On a node without tokens, a login or a request's whole head is enough. `/v1/health` is still answered.
+
+## Unread replies
+
+Replies of 32 KiB or more that clients have yet to read, and the data of unfinished `COPY FROM`, may together hold a sixteenth of the budget. Subscriptions' steps of that size may hold an eighth. The rest wait in temporary files.
+
+Unread replies of 1 to 32 KiB over HTTP/2 may hold an eighth too, and each connection two thirds of what the others leave. Past that, a connection that has 32 KiB of them is refused more of them, and transactions.

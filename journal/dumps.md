@@ -58,3 +58,21 @@ A million rows of nine columns, with a time, a UUID, JSON and an index: 249 MB a
 
 The first pass no longer parses a column that a constraint holds to its type. Our dump has 200 rows in each `INSERT`, and turns off the checks that its rows have already passed. A dump by `sqlite3` has one row in each,
 so SQLite compiles the table's checks a million times. We left those on, since a script may be written by hand. Skipping the integrity check of the private file gained nothing that these runs can show.
+
+## What differs after loading
+
+`meshrow import` gets everything back from a dump, though [it refuses some tables of 0.1.0](../docs/known-issues.md#delays-and-refusals). SQLite 3.40 or later gets every row, and the command prints a note for each difference:
+
+- If that SQLite might compute something else for a row, a generated column becomes an ordinary one with the node's values, and an index is left empty. A check that it cannot run is left out. Importing the loaded file brings them back.
+- An older SQLite stores -0.0 as 0 in a `REAL` column.
+
+With `--format postgres`, a dump is written for PostgreSQL 14 or later. That keeps every row too, but the schema can differ. The command prints a note for each difference, and `psql` warns of those that only loading can show:
+
+- A column whose values do not fit its type gets a type that holds them all.
+- A name of over 63 bytes is cut, and numbered so that it clashes with no other.
+- A view, check, default, index or collation that PostgreSQL might read differently is left out. Such a generated column keeps its values.
+- A key that is too long to index becomes a unique index on its hash. A key is left out only if two of its values would be one, as `1` and `'1'` are.
+
+The dump fails if a row has more values than PostgreSQL can store in one, such as 1,100 integers. It prints a note if only loading can show whether a row fits.
+
+Give that database the locale `C.UTF-8` if text must sort as it did.

@@ -74,3 +74,11 @@ With every change in, 6,000 more ran, of which 4,500 stage images, clones or mov
 | 5161000024 | Two voters booted from images together, and a third answered without a write that one of them had lost |
 | 4161000121 | Two of three voters went back to before a decree that only they held |
 | 2161000305 | A clone was started with `--trust-disk`, and a booted node counted its seat |
+
+## Exceptions to the rule
+
+A retired member's last writes are an exception in step 1, since they [come only with a holder's report](../docs/internals/pruning.md#late-writes). A node reports as soon as step 3 is met, and then waits for those writes before it answers.
+
+A voter's disk that is starting at a new address may be an old clone, so it counts only if every voter has answered. Under `wait_for_voters`, a node whose own mark fits also counts such a disk if that is proven and has not booted.
+
+If most voters boot from images, they can vouch for each other, and a sound voter may later refuse their runs. They then strand their writes and take its snapshot. Too few voters would be left to admit them as new members, so they keep their ids and votes, and start like any disk that was rolled back.

@@ -181,3 +181,9 @@ TEST_SEEDS=11.. MESHROW_STATEMENTS=25000 cargo test -p meshrow --test postgres d
 ```
 
 A node accepts [a few things](bugs/postgres_rejections_are_answered.md) that PostgreSQL rejects.
+
+## Expressions that fail
+
+A constant expression that fails, such as `1 / 0`, fails its statement even if no row needs it, unless PostgreSQL's planner would leave it out. Where the node cannot be sure of that, the code is `0A000`. PostgreSQL may also fail a condition that its planner moves into a subquery, though no row has the bad value. The node can answer such a query.
+
+An index on an expression serves only SQLite's dialect, so index a generated column instead. A write through the port fails if an index's arithmetic overflows for its row, or if `substr` gets a negative length. `CREATE INDEX` first tries those on the rows that its node has, within `statement_timeout`. An index is refused if it could fail for a row in another way: by a cast such as from text to a number, by dividing by what may be zero, or by mixing arithmetic with a cast. `EXPLAIN QUERY PLAN` shows a statement's plan.

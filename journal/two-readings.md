@@ -15,3 +15,25 @@
 **Wrong guess.** We expected dumps to need a mark for each view's meaning. Conversion is idempotent, so a view that would change is one that was never converted, and its text shows that.
 
 **What stays undecidable.** A file from `COPY` with no backslash at all is also a tab-separated file. It is read as that, so an empty field is NULL, as the manual says. `--written-by copy` makes it empty text. Likewise a file with commas whose only escapes are such as `\n` and `\t` is read as CSV, since `C:\new` is the likelier meaning.
+
+## The rules for values
+
+A value is stored as it is written, unless its column would change it. If that changes its meaning, as from `007` to 7, or from 2⁵³ + 1 to the nearest real, the import needs `--convert`. So does a value that can be read in two ways, such as `"Hello"` between tabs, whose quotes may be part of it.
+
+With `--replace`, the import is refused if the table has one of the file's keys under another reading, such as the text `'7'` for the number `7`. Write the key as `raw-csv` prints it to overwrite that row, or pass `--convert` to add another.
+
+The output of `meshrow query --format json` imports back with every value and its type, by a mark of white space before its last `]`. If you reformat the file, pass `--written-by query`. Text that is not UTF-8 is printed by its bytes, as `{"text_not_utf8":[255]}`. Only a [dump](../docs/using/import.md#dump) keeps a blob in a JSON column that is not SQLite's binary JSON.
+
+CSV has no types, so `import` goes by how `raw-csv` spells them:
+
+| In the file | Is read as |
+|---|---|
+| `7`, or `"7"` | A number, or text, in a column that takes both |
+| `\x00ff` | A blob. In a `TEXT` column it needs `--convert`, since it may be text |
+| `\xff::text` | Text that is not UTF-8, by its bytes |
+| `""` in a column of numbers | Empty text, with a note, if `raw-csv` could have printed the whole file. Otherwise, or with `--convert`, NULL |
+| Other text in a column of numbers | An error. Use JSON or a [dump](../docs/using/import.md#dump) for such a table |
+
+`--format csv` is for spreadsheets. It puts a `'` before a formula. `import` cannot tell whether such a `'` belongs to the value, so it refuses the file. Export `raw-csv` instead.
+
+A file may have a generated column if its values are those that the table generates.

@@ -41,8 +41,8 @@ const TIMESTAMP: &str = "# GLOB '[0-9]*' AND # NOT GLOB '0000*' \
     AND (length(CAST(# AS BLOB)) = 19 OR length(CAST(# AS BLOB)) = length(#) AND length(#) <= 26 \
     AND # GLOB '*[1-9]' AND rtrim(substr(#, 20), '0123456789') = '.')";
 
-/// The words that end a column's type.
-const CONSTRAINTS: &[&str] = &[
+/// The words that end a column's type, or its default.
+pub const COLUMN_CLAUSES: &[&str] = &[
     "AS",
     "CHECK",
     "COLLATE",
@@ -93,7 +93,7 @@ fn entry(kind: Type) -> Option<&'static (Type, &'static str, &'static str, &'sta
 /// The type in a column's definition.
 pub(crate) fn declared_type(definition: Tokens) -> String {
     let rest = definition.get(1..).unwrap_or_default();
-    render(&rest[..rest.iter().take_while(|it| !it.is_any(CONSTRAINTS)).count()])
+    render(&rest[..rest.iter().take_while(|it| !it.is_any(COLUMN_CLAUSES)).count()])
 }
 
 /// A column's definition without what planning and the PostgreSQL port add at its end.

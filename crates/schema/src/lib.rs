@@ -56,7 +56,7 @@ pub use constraints::Check;
 pub use diff::{Diff, DiffStep, diff, is_blank};
 pub use error::Error;
 pub use fit::Fit;
-pub use forms::{RANDOM_UUID, TypeName};
+pub use forms::{COLUMN_CLAUSES, RANDOM_UUID, TypeName};
 pub use guards::{Guarding, without_guards};
 pub use lexer::{all_of, quote, quote_text};
 pub use linearizable::{OUTCOMES, declared_index, enforce_unique};

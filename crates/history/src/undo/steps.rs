@@ -101,7 +101,7 @@ pub trait Host {
     ) -> Result<(), ApiError>;
 
     /// Shows the undos among the `wanted` writes, and the others' effects on some rows. It looks in the
-    /// members' histories, and first in the log if that `will_do`. Gives those that it did not find.
+    /// members' histories, and first in the log if `log_will_do`. Gives those that it did not find.
     async fn look_up(
         &self,
         wanted: (Spans, &Sieve),

@@ -2,7 +2,7 @@
 
 use meshrow_api::{ApiError, Statement};
 use meshrow_live::{Checked, Listener, Start};
-use meshrow_store::refused;
+use meshrow_store::{Readers, refused};
 
 use super::{Node, ReadOptions};
 use crate::Caller;
@@ -23,12 +23,10 @@ impl Node {
         start: Start,
         options: &ReadOptions,
     ) -> Result<Listener, ApiError> {
-        self.await_start(&options.caller, &options.after, options.timeout).await?;
-        let (caller, refusals) = (options.caller.clone(), refused::changes());
-        let checked = self
-            .read_aside(None, move |readers, _, _| Checked::new(statement, readers, &caller))
-            .await?;
-        still_served(refusals, self.listen_to(checked, start, &options.caller).await)
+        self.check_and_listen(start, options, |readers, caller| {
+            Checked::new(statement, readers, caller)
+        })
+        .await
     }
 
     /// Listens to several queries in one stream, with boundaries in common.
@@ -38,11 +36,21 @@ impl Node {
         start: Start,
         options: &ReadOptions,
     ) -> Result<Listener, ApiError> {
+        self.check_and_listen(start, options, |readers, caller| {
+            Checked::several(statements, readers, caller)
+        })
+        .await
+    }
+
+    async fn check_and_listen(
+        &self,
+        start: Start,
+        options: &ReadOptions,
+        check: impl FnOnce(&Readers, &Caller) -> Result<Checked, ApiError> + Send + 'static,
+    ) -> Result<Listener, ApiError> {
         self.await_start(&options.caller, &options.after, options.timeout).await?;
         let (caller, refusals) = (options.caller.clone(), refused::changes());
-        let checked = self
-            .read_aside(None, move |readers, _, _| Checked::several(statements, readers, &caller))
-            .await?;
+        let checked = self.read_aside(None, move |readers, _, _| check(readers, &caller)).await?;
         still_served(refusals, self.listen_to(checked, start, &options.caller).await)
     }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 use meshrow_schema::lexer::{
     Kind, Token, closing, items, outermost, render, starts_with, tokenize,
 };
-use meshrow_schema::{Table, TypeName, postgres_mark, quote};
+use meshrow_schema::{COLUMN_CLAUSES, Table, TypeName, postgres_mark, quote};
 
 use super::dialect::Rewrite;
 use crate::error::{Error, Result, fail, state};
@@ -22,20 +22,6 @@ type Tokens<'t> = &'t [Token<'t>];
 
 /// Words that start a constraint of a table.
 const TABLE_CLAUSES: &[&str] = &["CHECK", "CONSTRAINT", "FOREIGN", "PRIMARY", "UNIQUE"];
-/// Words that end a column's type or its default.
-const COLUMN_CLAUSES: &[&str] = &[
-    "AS",
-    "CHECK",
-    "COLLATE",
-    "CONSTRAINT",
-    "DEFAULT",
-    "GENERATED",
-    "NOT",
-    "NULL",
-    "PRIMARY",
-    "REFERENCES",
-    "UNIQUE",
-];
 
 struct Reader<'t> {
     request: Request<'t>,

@@ -18,7 +18,7 @@ pub struct Target {
     /// The node to talk to
     #[arg(long, env = "MESHROW_URL", default_value = DEFAULT_URL, global = true)]
     url: String,
-    /// A token from the node's tokens file
+    /// An access token from the node's tokens file
     #[arg(long, env = "MESHROW_ACCESS_TOKEN", hide_env_values = true, global = true)]
     access_token: Option<String>,
 }

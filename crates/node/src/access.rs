@@ -114,7 +114,7 @@ impl Access {
     }
 
     /// Fails if only a restart can put this in the place of `old`. Peers know a node's URL, and
-    /// connections that needed no token cannot be asked for one.
+    /// connections that needed no access token cannot be asked for one.
     pub(crate) fn check_follows(&self, old: &Self) -> Result<()> {
         ensure!(self.is_open() == old.is_open(), "turning access tokens on or off needs a restart");
         ensure!(self.tls.is_some() == old.tls.is_some(), "turning TLS on or off needs a restart");

@@ -1,6 +1,6 @@
 //! The queries, streams and sessions that a node is serving, so that they can be listed and cancelled.
 //!
-//! Each token sees its own. An admin sees all, but others' SQL only if it may read every table.
+//! Each access token sees its own. An admin sees all, but others' SQL only if it may read every table.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

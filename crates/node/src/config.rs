@@ -93,7 +93,7 @@ pub struct Options {
     #[arg(long, env = "MESHROW_FOLLOW", value_name = "URL", value_delimiter = ',')]
     pub follow: Vec<String>,
 
-    /// A follower's token from its upstreams' tokens file. It copies the tables that this may read
+    /// A follower's access token, from its upstreams' tokens file. It copies the tables that this may read
     #[arg(long, env = "MESHROW_ACCESS_TOKEN", value_name = "TOKEN", hide_env_values = true)]
     pub access_token: Option<String>,
 

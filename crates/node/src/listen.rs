@@ -53,7 +53,7 @@ struct Visit {
 }
 
 /// Lets the connection that is being served stay when the node is full. Call it once its client has
-/// shown a token, or has logged in or sent a request's whole head where none is needed.
+/// shown an access token, or has logged in or sent a request's whole head where none is needed.
 pub fn keep_place() {
     let _ = VISIT.try_with(|visit| visit.keeps_place.set(true));
 }

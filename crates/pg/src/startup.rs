@@ -48,10 +48,12 @@ pub(crate) struct Signals {
 }
 
 impl Signals {
-    /// Fails once a reload has removed or changed the session's token.
+    /// Fails once a reload has removed or changed the session's access token.
     pub fn check_user(&self) -> Result<(), Error> {
         match self.user.as_ref().is_some_and(|user| user.is_removed()) {
-            true => Err(Error::fatal(state::SHUTDOWN, "this token has been removed or changed")),
+            true => {
+                Err(Error::fatal(state::SHUTDOWN, "this access token has been removed or changed"))
+            }
             false => Ok(()),
         }
     }
@@ -131,7 +133,7 @@ impl Door {
         terms.clone()
     }
 
-    /// Ends the sessions whose tokens a reload has removed or changed.
+    /// Ends the sessions whose access tokens a reload has removed or changed.
     pub fn close_removed(&self) {
         for (_, signals) in self.sessions.lock().values().filter(|it| it.1.check_user().is_err()) {
             signals.close();
@@ -274,7 +276,7 @@ impl auth::ServerParameterProvider for Reported {
     }
 }
 
-/// The tokens file: a user's password is the token beside that name.
+/// The tokens file: a user's password is the access token beside that name.
 struct Passwords {
     access: Arc<Access>,
     salt: [u8; 16],

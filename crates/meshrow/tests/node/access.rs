@@ -36,7 +36,7 @@ fn each_role_does_its_own_work_over_tls_and_no_more() {
         (["exec", "INSERT INTO items VALUES (1, 'x')"], ["query", "SELECT value FROM items"]);
     eventually("the node takes DDL", || run("admin", &["exec", ITEMS]).is_ok());
 
-    assert!(run("nobody", &select).unwrap_err().contains("needs a valid token"));
+    assert!(run("nobody", &select).unwrap_err().contains("needs a valid access token"));
     assert!(run("read", &insert).unwrap_err().contains("needs the role `write`"));
     assert!(run("read", &["query", "DELETE FROM items"]).is_err());
     assert!(run("write", &["exec", "DROP TABLE items"]).unwrap_err().contains("role `admin`"));

@@ -26,7 +26,7 @@ impl Follow {
         let upstreams = if given.follow.is_empty() { &file.follow } else { &given.follow };
         let delay = given.delay.as_ref().or(file.delay.as_ref());
         if upstreams.is_empty() {
-            // Not so a token, since the commands for clients read the same variable.
+            // Not so an access token, since the commands for clients read the same variable.
             ensure!(delay.is_none(), "only a follower can have `delay`: give `follow` too");
             return Ok(None);
         }

@@ -17,8 +17,7 @@ use super::leases;
 use super::reply::{self, Failure};
 use crate::{Access, Role, User};
 
-const SIGN_IN: &str =
-    "This page needs a valid token. Reload it, and give one as the password, with any user name.";
+const SIGN_IN: &str = "This page needs a valid access token. Reload it, and give one as the password, with any user name.";
 
 /// The role that a request needs; `None` if anyone may make it.
 fn required_role(method: &Method, path: &str) -> Option<Role> {
@@ -51,7 +50,7 @@ pub(super) fn only_reads<B>(request: &Request<B>) -> bool {
     required_role(request.method(), request.uri().path()) == Some(Role::Read)
 }
 
-/// The user whose token a request needs, if any, or else the reply to one that must not go on.
+/// The user whose access token a request needs, if any, or else the reply to one that must not go on.
 pub(super) fn admit<B>(
     access: &Access,
     request: &Request<B>,
@@ -72,7 +71,7 @@ pub(super) fn admit<B>(
         if request.headers().contains_key(AUTHORIZATION) {
             on_wrong_token();
         }
-        let reason = "this node needs a valid token: send `Authorization: Bearer TOKEN`. In a browser, \
+        let reason = "this node needs a valid access token: send `Authorization: Bearer TOKEN`. In a browser, \
                       give it as the password, with any user name";
         let accepted = request.headers().get(ACCEPT).map(HeaderValue::as_bytes);
         let is_browser = accepted.is_some_and(|it| it.starts_with(b"text/html"));
@@ -80,7 +79,7 @@ pub(super) fn admit<B>(
             true => (StatusCode::UNAUTHORIZED, SIGN_IN).into_response(),
             false => Failure(ApiError::new(Code::Unauthorized, reason)).into_response(),
         };
-        // A browser then asks for the token as a password, which opens the status page.
+        // A browser then asks for the access token as a password, which opens the status page.
         // Chromium reads only one challenge from each header.
         for challenge in ["Basic realm=\"meshrow\"", "Bearer"] {
             response.headers_mut().append(WWW_AUTHENTICATE, HeaderValue::from_static(challenge));

@@ -1,4 +1,4 @@
-//! Ends the connections and the streams of tokens that a reload has removed.
+//! Ends the connections and the streams of access tokens that a reload has removed.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use super::reply::NDJSON;
 use crate::{Node, User};
 
-const LAST_LINE: &str = "{\"error\":\"start over: this token has been removed or changed\"}\n";
+const LAST_LINE: &str =
+    "{\"error\":\"start over: this access token has been removed or changed\"}\n";
 
 /// Whose requests a connection has carried. Behind a proxy they may be several.
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! Reading the tokens, the certificate, the fleet's secrets and the ticket again.
+//! Reading the access tokens, the certificate, the fleet's secrets and the ticket again.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -76,7 +76,7 @@ impl Node {
         let (clients, old) =
             (config.follow.as_ref().map(Follow::clients).transpose()?, self.access());
         config.access.check_follows(&old)?;
-        // One that is in use already must not stand in the way of a token's removal.
+        // One that is in use already must not stand in the way of an access token's removal.
         if config.access.chain() != old.chain()
             && let Some(fault) = Dates::of(config.access.chain()).fault(SystemTime::now())
         {

@@ -246,7 +246,7 @@ impl Node {
         cell.get_or_try_init(grow).await.map(drop)
     }
 
-    /// What has come since `place`, for a follower whose token still gives it just that scope.
+    /// What has come since `place`, for a follower whose access token still gives it just that scope.
     pub fn stream_to_follower(
         &self,
         caller: &Caller,

@@ -104,7 +104,9 @@ fn a_revoked_token_ends_an_open_stream_and_a_new_one_needs_no_restart() {
     follower.post(&write(&site, 0), json!("SELECT 1")).rows();
     let rotated = tokens("routes,certs").replace("read edge", "read next");
     reload(&site, "n0", &rotated);
-    eventually("it is refused", || follower.get("/v1/status").body.contains("needs a valid token"));
+    eventually("it is refused", || {
+        follower.get("/v1/status").body.contains("needs a valid access token")
+    });
     let after = write(&site, 5000);
     assert_eq!(As(&member, "ops").get("/v1/status").ok()["followers"], 0);
     assert_eq!(follower.query("SELECT count(*) FROM routes").rows(), json!([[2000]]));

@@ -161,7 +161,9 @@ fn a_token_opens_the_page_from_either_field_and_shows_only_its_tables() {
     node.http.get("/").refused(401, "unauthorized", "as the password");
     let refused = ureq::get(&node.http.url).header("accept", "text/html").config();
     let refused = Reply::of(refused.http_status_as_error(false).build().call());
-    assert!(refused.status == 401 && refused.body.starts_with("This page needs a valid token"));
+    assert!(
+        refused.status == 401 && refused.body.starts_with("This page needs a valid access token")
+    );
     let url = |credentials: String| node.http.url.replace("//", &format!("//{credentials}@"));
     let mut browser = Browser::open(&url(format!("anyone:proxy{TAIL}")));
     assert!(!browser.shows("limited", &["routes\t1\t"]).contains("certs"));

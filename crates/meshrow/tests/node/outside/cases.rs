@@ -197,7 +197,7 @@ fn no_program_can_change_the_plans_of_a_stopped_node() {
 }
 
 #[test]
-fn statistics_in_a_file_that_had_no_seal_are_dropped() {
+fn statistics_in_a_file_that_had_no_imprint_are_dropped() {
     let dir = tempdir().unwrap();
     let (mut node, query) = with_two_indexes(dir.path());
     let first = node.http.rows(query);

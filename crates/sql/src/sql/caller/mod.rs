@@ -1,4 +1,4 @@
-//! Who a client is, and what its token lets it do. `journal/grants.md` gives the reasons.
+//! Who a client is, and what its access token lets it do. `journal/grants.md` gives the reasons.
 
 mod rate;
 mod reach;
@@ -79,12 +79,12 @@ pub struct Grants {
     pub write: Tables,
     /// Row changes in one transaction.
     pub max_rows: Option<NonZeroU64>,
-    /// Row changes on this node, over all of the token's connections.
+    /// Row changes on this node, over all of the access token's connections.
     pub rows_per_second: Option<NonZeroU64>,
 }
 
-/// The holder of a token. Clones share its rate. The default is the client of a node that has no
-/// tokens, or the node itself, and may do anything.
+/// The holder of an access token. Clones share its rate. The default is the client of a node that has no
+/// access tokens, or the node itself, and may do anything.
 #[derive(Clone, Default)]
 pub struct Caller(Option<Arc<Holder>>);
 
@@ -133,7 +133,7 @@ impl Caller {
         self.0.as_ref().zip(JANITOR.0.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
     }
 
-    /// The token's name, which is empty if there is no token.
+    /// The access token's name, which is empty if there is no access token.
     pub fn name(&self) -> &str {
         self.0.as_ref().map_or("", |it| &it.name)
     }
@@ -166,7 +166,7 @@ impl Caller {
         self.role() >= Role::Write && self.may_read(table) && self.grants().write.contains(table)
     }
 
-    /// Whether a reload has removed or changed its token's line.
+    /// Whether a reload has removed or changed its access token's line.
     pub fn is_removed(&self) -> bool {
         self.0.as_ref().is_some_and(|it| it.is_removed.load(SeqCst))
     }
@@ -178,9 +178,10 @@ impl Caller {
     /// A request may begin its work long after it was let in.
     pub fn check_current(&self) -> Result<(), ApiError> {
         match self.is_removed() {
-            true => {
-                Err(ApiError::new(Code::Unauthorized, "this token has been removed or changed"))
-            }
+            true => Err(ApiError::new(
+                Code::Unauthorized,
+                "this access token has been removed or changed",
+            )),
             false => Ok(()),
         }
     }
@@ -211,7 +212,7 @@ impl Caller {
         self.reads_all().then_some(()).ok_or_else(refusal)
     }
 
-    /// Whether another token might have been allowed, unlike for SQL that nobody may run.
+    /// Whether another access token might have been allowed, unlike for SQL that nobody may run.
     pub fn is_refusal(error: &ApiError) -> bool {
         error.code == Code::Forbidden && error.error.starts_with(DENIED)
     }
@@ -264,7 +265,7 @@ impl Caller {
         Err(ApiError::new(Code::TooLarge, message))
     }
 
-    /// Refuses a transaction before it runs, while the token is ahead of its rate.
+    /// Refuses a transaction before it runs, while the access token is ahead of its rate.
     pub fn check_rate(&self) -> Result<(), ApiError> {
         self.spend(0)
     }

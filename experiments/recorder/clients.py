@@ -7,6 +7,7 @@ import os
 import random
 import re
 import socket
+import subprocess
 import threading
 import time
 import uuid
@@ -18,7 +19,7 @@ from typing import Any
 import workload
 from nodes import Client, Node, Reply, attempt
 
-TTL = 3
+TTL, LOCK_TTL = 3, 6
 IN_DOUBT = ("unknown_outcome", "unconfirmed")
 
 
@@ -53,6 +54,7 @@ class Clients:
                 self.register,
                 self.ban,
                 self.hold,
+                self.take_lock,
             ]
         if self.number < self.load.owners:
             jobs += [self.write] * self.load.writers
@@ -148,7 +150,7 @@ class Clients:
         began = time.time()
         status, lines = client.call("/v1/queries", self.probe())
         if status != 200:
-            self.note("unread", began, reply=lines)
+            self.note("unread", began, way="http", reply=lines)
         else:
             self.note("read", began, way="http", **json.loads(lines[1]["row"][1][0]))
             if random.random() < 0.3:
@@ -181,6 +183,7 @@ class Clients:
             self.note(
                 "unread",
                 began,
+                way="file",
                 reply={"code": "file", "error": read.stderr[:200]},
             )
         time.sleep(0.5 + random.random())
@@ -255,11 +258,11 @@ class Clients:
                 sent if status == 200 else renewed,
                 time.time() if status == 410 else None,
             )
-        until = renewed + TTL
+        until, silent = renewed + TTL, time.time()
         if random.random() < 0.4:
             until = min(until, time.time())
             client.call(path, method="DELETE")
-        self.note("lease", began, id=id, renewed=renewed, gone=gone)
+        self.note("lease", began, id=id, renewed=renewed, gone=gone, silent=silent)
         if is_inserted:
             self.note("stays", inserted, id=id, table="instances", until=until)
 
@@ -268,7 +271,25 @@ class Clients:
         insert = [["INSERT INTO bans VALUES (?, ?)", [id, deadline(until)]]]
         if client.call("/v1/transactions", insert)[0] == 200:
             self.note("stays", time.time(), id=id, table="bans", until=until)
+            self.note("deadline", time.time(), id=id, until=until)
         time.sleep(0.5)
+
+    def take_lock(self, client: Client) -> None:
+        """Its command keeps adding its fence to a file that all holders share. Some holders are killed."""
+        turns, path = random.choice([2, 2, 10, 60]), self.node.fleet.root / "fences"
+        line = f"echo $MESHROW_FENCE {next(self.ids)} >> {path}"
+        script = f"for _ in $(seq {turns}); do {line}; sleep 0.1; done"
+        flags = [f"--ttl={LOCK_TTL}", "--wait=3", f"--url={self.node.url()}"]
+        command = [self.node.binary, "lock", "one", *flags, "--", "sh", "-c", script]
+        began, patience = time.time(), random.choice([2] + [40] * 9)
+        try:
+            ended = subprocess.run(
+                command, check=False, capture_output=True, text=True, timeout=patience
+            )
+            self.note("lock", began, status=ended.returncode, said=ended.stderr)
+        except subprocess.TimeoutExpired:
+            self.note("lock", began, status="killed")
+        time.sleep(random.random())
 
     def hold(self, client: Client) -> None:
         """Renews a row of a linearizable table so late that a sweep may come first."""

@@ -14,6 +14,22 @@ import workload
 from clients import TTL
 
 Line = dict[str, Any]
+# The seconds after a fault from which the fleet counts as calm.
+RECOVERY = 8
+NO_REPLY = (
+    "ConnectionRefusedError",
+    "ConnectionResetError",
+    "RemoteDisconnected",
+    "BrokenPipeError",
+    "TimeoutError",
+    "IncompleteRead",
+)
+# Besides that, the manual allows these refusals of a sound request.
+REFUSALS = {
+    "write": ("constraint", "not_ready", "overloaded", "no_majority"),
+    "claim": ("not_ready", "overloaded", "no_majority"),
+    "unread": ("not_ready", "overloaded"),
+}
 
 
 class Floor:
@@ -47,6 +63,9 @@ class Judge:
             self.ledger(owner)
         self.claims()
         self.mortal_rows()
+        self.deadlines()
+        self.locks()
+        self.refusals()
         for line in self.of["crash"]:
             self.expect("the recorder ran", False, line)
         for line in self.of["end"]:
@@ -68,6 +87,20 @@ class Judge:
         ]
         before, by = (sum(it["t0"] < line[end] for it in wipes) for end in ("t0", "t1"))
         return line["node"], before if before == by else -id(line)
+
+    def is_left_alone(self, node: str, t0: float, t1: float) -> bool:
+        """Whether nothing but the network has troubled this node."""
+        faults = (
+            it
+            for it in self.of["fault"]
+            if node in it["nodes"] and it["what"] not in ("cut", "loss")
+        )
+        return not any(it["t0"] < t1 and t0 < it["t1"] for it in faults)
+
+    def is_calm(self, t0: float, t1: float) -> bool:
+        return not any(
+            it["t0"] < t1 and t0 < it["t1"] + RECOVERY for it in self.of["fault"]
+        )
 
     def reads(self) -> dict[tuple[str, int], list[Line]]:
         """By node. A file may be old while its node is down, so those reads are left out."""
@@ -179,6 +212,12 @@ class Judge:
                         count >= acknowledged.at(read["t0"]),
                         read,
                     )
+                if (delay := self.load["delays"][node]) and 0 < count <= len(writes):
+                    self.expect(
+                        "a delay is kept",
+                        writes[count - 1]["t0"] + delay <= read["t1"],
+                        read,
+                    )
                 if "after" in read:
                     self.expect("tokens", count >= read["after"]["counts"][owner], read)
                 if read.get("is_last"):
@@ -234,8 +273,26 @@ class Judge:
                 len(answer["numbers"]) == 2 and len(set(answer["numbers"])) == 1,
                 answer,
             )
+        answers = defaultdict(list)
+        for answer in (it for it in self.of["dns"] if it["numbers"]):
+            answers[self.disk(answer)].append(answer)
+        for of_node in answers.values():
+            shown = Floor((it["t1"], it["numbers"][0]) for it in of_node)
+            for answer in of_node:
+                self.expect(
+                    "forward, in DNS",
+                    answer["numbers"][0] >= shown.at(answer["t0"]),
+                    answer,
+                )
         for line in self.of["rendered"]:
             self.expect("whole, in templates", len(set(line["numbers"])) == 1, line)
+        for older, newer in itertools.pairwise(self.of["rendered"]):
+            self.expect(
+                "forward, in templates",
+                int(older["numbers"][0]) <= int(newer["numbers"][0]),
+                older,
+                newer,
+            )
         for disk, reads in self.reads().items():
             own = [
                 (it["t1"], it["n"])
@@ -305,6 +362,105 @@ class Judge:
                 } | gone
                 if read.get("is_last"):
                     self.expect("leased and expiring rows go", not present, read)
+
+    def deadlines(self) -> None:
+        """These are about time, so a starved machine can fail them."""
+        leases = {it["id"]: it for it in self.of["lease"]}
+        deadlines = {it["id"]: it["until"] for it in self.of["deadline"]}
+        stays = [it for it in self.of["stays"] if it["table"] == "instances"]
+        for read in self.of["read"]:
+            if read["node"][0] == "f" or read["way"] != "http":
+                continue
+            node, now = read["node"], read["t0"]
+            live = {it[0] for it in read["instances"] if it[2]}
+            for until in (deadlines[it] for it in read["bans"] if it in deadlines):
+                if self.is_calm(min(until, now), read["t1"]):
+                    self.expect(
+                        "in time: a row expires within 2 s",
+                        now < until + 2,
+                        now - until,
+                        read,
+                    )
+            for lease in (leases[it[0]] for it in read["instances"] if it[0] in leases):
+                late = now - lease["silent"] - TTL
+                if lease["node"] == node and self.is_left_alone(
+                    node, lease["t0"] - RECOVERY, read["t1"]
+                ):
+                    self.expect(
+                        "in time: a lease ends within 1 s", late < 1, late, lease
+                    )
+            for stay in stays:
+                if stay["t0"] + 1 < now < read["t1"] < stay["until"] and self.is_calm(
+                    stay["t0"], read["t1"]
+                ):
+                    self.expect(
+                        "in time: a renewed lease is live",
+                        stay["id"] in live,
+                        stay,
+                        read,
+                    )
+            for fault in self.of["fault"]:
+                is_away = (
+                    fault["what"] in ("kill", "pause", "cut")
+                    and not fault["is_one_way"]
+                )
+                if (
+                    is_away
+                    and node not in fault["nodes"]
+                    and fault["struck"] + 10 < now < read["t1"] < fault["lifted"]
+                ):
+                    shown = [
+                        it
+                        for it in live
+                        if it in leases and leases[it]["node"] in fault["nodes"]
+                    ]
+                    is_minority = 2 * len(fault["nodes"]) < sum(
+                        it[0] == "n" for it in self.load["delays"]
+                    )
+                    if is_minority:
+                        self.expect(
+                            "in time: an absent holder is hidden within 10 s",
+                            not shown,
+                            shown,
+                            fault,
+                            read,
+                        )
+
+    def locks(self) -> None:
+        for older, newer in itertools.pairwise(self.of["fence"]):
+            is_same = older["holder"] == newer["holder"]
+            holds = (
+                older["fence"] == newer["fence"]
+                if is_same
+                else older["fence"] < newer["fence"]
+            )
+            self.expect(
+                "a lock has one holder"
+                if is_same
+                else "and the next has a higher fence",
+                holds,
+                older,
+                newer,
+            )
+
+    def refusals(self) -> None:
+        for kind, allowed in REFUSALS.items():
+            for line in self.of[kind]:
+                code = line["reply"].get("code")
+                if code and code != "file":
+                    self.expect(
+                        "a refusal is one of the manual's",
+                        code in allowed + NO_REPLY,
+                        line,
+                    )
+        for line in self.of["read"] + self.of["unread"]:
+            if self.is_left_alone(line["node"], line["t0"], line["t1"]):
+                is_served = (
+                    line["kind"] == "read" or line["reply"].get("code") == "overloaded"
+                )
+                self.expect(
+                    f"a running node answers, by {line['way']}", is_served, line
+                )
 
     def report(self) -> bool:
         for promise, count in sorted(self.checked.items()):
@@ -401,6 +557,50 @@ def overlooked(lines: list[Line]) -> list[str]:
             },
         ),
         "no row outlives its lease": (final, {"instances": [[1, 0, 0]]}),
+        "a delay is kept": (
+            final,
+            {
+                "node": max(
+                    first("load", bool)["delays"], key=first("load", bool)["delays"].get
+                ),
+                "t0": 0,
+                "t1": 0,
+            },
+        ),
+        "forward, in DNS": (last("dns"), {"numbers": [0, 0]}),
+        "forward, in templates": (last("rendered"), {"numbers": [0, 0]}),
+        "and the next has a higher fence": (last("fence"), {"holder": 0, "fence": 0}),
+        "a refusal is one of the manual's": (
+            write,
+            {"status": 500, "reply": {"code": "internal"}},
+        ),
+        "a running node answers, by http": (
+            final,
+            {"kind": "unread", "reply": {"code": "not_ready"}},
+        ),
+        "in time: a row expires within 2 s": (
+            final,
+            {
+                "bans": [
+                    (
+                        last("deadline", lambda it: it["until"] < final["t0"] - 2) or {}
+                    ).get("id")
+                ]
+            },
+        ),
+        "in time: a lease ends within 1 s": (
+            final,
+            {
+                "instances": [
+                    [
+                        (last("lease", lambda it: it["node"] == "n0") or {}).get("id"),
+                        1,
+                        1,
+                    ]
+                ],
+                "t0": final["t0"] + 9,
+            },
+        ),
     }
     return [
         promise

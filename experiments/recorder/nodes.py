@@ -76,6 +76,7 @@ class Node:
         self.disk, self.log = fleet.root / name, fleet.root / f"{name}.log"
         self.dir, self.image = self.disk / "data", fleet.root / f"{name}.img"
         self.process: subprocess.Popen[bytes] | None = None
+        self.delay = 0
         self.disk.mkdir()
         if fleet.has_disks:
             shell("truncate", "-s", "2G", self.image)
@@ -86,6 +87,7 @@ class Node:
         here = "127.0.0.1"
         own = [f"--dir={self.dir}", f"--name={self.name}", f"--http={here}:{self.port}"]
         if self.upstreams:
+            own += [f"--delay={self.delay}s"] if self.delay else []
             return own + ["--follow=" + ",".join(it.url() for it in self.upstreams)]
         return own + [
             f"--region={self.region}",

@@ -21,7 +21,9 @@ from clients import Clients
 from judge import Judge, read_record
 from nodes import Client, Fleet, Node, attempt, wait_for
 
-FAULTS = "power,power,blackout,kill,kill,stop,pause,cut,cut,leader,loss,wipe,image,follower,full"
+FAULTS = "power,power,blackout,kill,kill,stop,pause,cut,cut,leader,loss,wipe,image,follower,full,away"
+# The seconds by which the last follower is to lag, and those without a fault at the end.
+DELAY, LAST_CALM = 3, 20
 CHANGES = [
     ("ALTER TABLE acct ADD COLUMN x INT DEFAULT 7", "ALTER TABLE acct DROP COLUMN x"),
     ("CREATE INDEX extra ON slot (pad)", "DROP INDEX extra"),
@@ -67,6 +69,9 @@ class Run:
         if not self.load.previous:
             self.fleet.add(members[:3]).start()
             self.fleet.add([self.fleet.nodes[-1], members[-1]]).start()
+            late = self.fleet.add(members[1:3])
+            late.delay = DELAY
+            late.start()
         assert wait_for(
             lambda: all(
                 Client(it.port).rows("SELECT n FROM counter") for it in self.fleet.nodes
@@ -103,7 +108,10 @@ class Run:
         fleet, rng = self.fleet, self.rng
         members = fleet.members
         nodes = rng.sample(members, rng.randint(1, max(1, len(members) // 2)))
-        if what == "leader":
+        length = rng.choice([0.2, 1, 3, 6, 12 if what == "cut" else 2])
+        if what == "away":
+            what, nodes, length = rng.choice(["kill", "pause", "cut"]), nodes[:1], 14
+        elif what == "leader":
             status = json.dumps(
                 Client(rng.choice(members).port, 2).call("/v1/status")[1]
             )
@@ -127,8 +135,11 @@ class Run:
         if what in ("power", "kill", "stop", "wipe", "image"):
             self.count_paths(nodes)
         self.note("fault", what=what, nodes=[it.name for it in nodes])
-        self.strike(what, nodes)
-        time.sleep(rng.choice([0.2, 1, 3, 6, 12 if what == "cut" else 2]))
+        fault, is_one_way = self.lines[-1], what == "cut" and rng.random() < 0.3
+        self.strike(what, nodes, is_one_way)
+        fault |= {"struck": time.time(), "is_one_way": is_one_way}
+        time.sleep(length)
+        fault["lifted"] = time.time()
         fleet.set_links("")
         for node in nodes:
             (node.disk / "ballast").unlink(missing_ok=True)
@@ -143,11 +154,12 @@ class Run:
             wait_for(lambda: all(it.is_ready() for it in nodes), 90),
             (what, time.strftime("%T")),
         )
+        fault["t1"] = time.time()
         time.sleep(rng.uniform(1, 5))
 
-    def strike(self, what: str, nodes: list[Node]) -> None:
+    def strike(self, what: str, nodes: list[Node], is_one_way: bool) -> None:
         if what == "cut":
-            self.fleet.cut(nodes, one_way=self.rng.random() < 0.3)
+            self.fleet.cut(nodes, is_one_way)
         elif what == "loss":
             self.fleet.set_links("loss_percent = 20\njitter_ms = 20\n")
         for node in nodes if what == "power" else []:
@@ -274,7 +286,8 @@ class Run:
 
     def play(self) -> None:
         self.set_up()
-        self.note("load", owners=self.load.owners, size=self.load.size)
+        delays = {it.name: it.delay for it in self.fleet.nodes}
+        self.note("load", owners=self.load.owners, size=self.load.size, delays=delays)
         clients = [
             Clients(it, self.load, self.done, self.give_up) for it in self.fleet.nodes
         ]
@@ -290,6 +303,7 @@ class Run:
             time.sleep(5)
             while time.time() < end:
                 self.fault(self.rng.choice(self.load.faults.split(",")))
+            time.sleep(LAST_CALM)
         finally:
             self.done.set()
             template.kill()
@@ -301,6 +315,10 @@ class Run:
         operator.join()
         for line in (self.fleet.root / "rendered").open():
             self.note("rendered", numbers=line.split())
+        if (fences := self.fleet.root / "fences").exists():
+            for line in fences.open():
+                fence, holder = map(int, line.split())
+                self.note("fence", fence=fence, holder=holder)
         self.settle()
 
 

@@ -42,6 +42,11 @@ pub fn check(model: &Model, finding: &mut Finding) {
             ));
         }
     }
+    if model.endings.is_empty() {
+        finding.violation(format_args!(
+            "no node gave its rows at the end, so no other check knows what the fleet has kept"
+        ));
+    }
     check_live_queries(model, finding);
     let diverged = model.timeline.statuses.iter().find(|status| status.diverged);
     if let Some(status) = diverged.filter(|_| model.sees_faults) {

@@ -87,7 +87,7 @@ fn check_setbacks(model: &Model, node: NodeId, finding: &mut Finding) -> usize {
 }
 
 fn is_kept(model: &Model, txn: &Txn) -> bool {
-    model.endings.iter().all(|ending| ending.holds(txn))
+    !model.endings.is_empty() && model.endings.iter().all(|ending| ending.holds(txn))
 }
 
 /// Whether `last` holds something that the follower still lacked after the image was taken.

@@ -66,6 +66,9 @@ impl Promise {
             Promise::Linearizable => linearizable::check,
         };
         check(model, &mut finding);
+        if model.endings.is_empty() && matches!(self, Promise::Saved | Promise::Strict) {
+            finding.needs(0, "nodes that gave their rows at the end");
+        }
         finding
     }
 }

@@ -69,8 +69,8 @@ pub fn check(model: &Model, finding: &mut Finding) {
         .flat_map(|views| views.windows(2))
         .filter(|pair| pair[0].newest != pair[1].newest);
     finding.needs(moving.count(), "reads while transactions were arriving");
-    finding
-        .note(large.iter().filter(|txn| model.endings[0].holds(txn)).count(), "large transactions");
+    let is_held = |txn: &&&Txn| model.endings.first().is_some_and(|it| it.holds(txn));
+    finding.note(large.iter().filter(is_held).count(), "large transactions");
 }
 
 fn check_sweeps(model: &Model, finding: &mut Finding) {
@@ -116,7 +116,8 @@ fn check_migrations(model: &Model, finding: &mut Finding) {
             None => last_whole = Some(schema),
         }
     }
-    finding.note(model.endings[0].schema().rows.len(), "schema changes with a row");
+    let rows = model.endings.first().map_or(0, |it| it.schema().rows.len());
+    finding.note(rows, "schema changes with a row");
 }
 
 fn check_view(model: &Model, view: &View, large: &[&Txn], finding: &mut Finding) {

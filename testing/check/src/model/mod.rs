@@ -52,6 +52,7 @@ pub struct Model {
     pub swept: Vec<Swept>,
     pub undone: Vec<Undone>,
     pub settles: Vec<Settle>,
+    /// Empty if no node answered at the end.
     pub endings: Vec<Ending>,
     pub timeline: Timeline,
     /// If the history has followers, a model that has them too, and the first one's number there.
@@ -126,9 +127,12 @@ impl Model {
                 _ => {}
             }
         }
+        // A fleet that has ended in silence gets a verdict too.
+        let last_scan = model.settles.last().and_then(|it| it.scans.last());
         ensure!(
-            !model.endings.is_empty(),
-            "the history has no final contents: the run was cut short, or no node answered"
+            !model.endings.is_empty()
+                || last_scan.is_some_and(|it| it.hashes.values().any(Result::is_err)),
+            "the history has no final contents: the run was cut short"
         );
         model.conclude_txns()?;
         Ok(model)

@@ -228,19 +228,22 @@ pub async fn read_all(recorder: &Recorder, nodes: &[Arc<super::Node>]) {
          json((SELECT json_group_array(json_array(k, v, u)) FROM {claims} WHERE g = s.g))) FROM s",
         newest_group(recorder)
     );
+    // One stuck node fails the run, so the others are then asked only once.
+    let mut patience = 30 * SECOND;
     for node in nodes {
         let sent = recorder.log.now();
         let rows = loop {
             let text =
                 recorder.http.query_text(&node.target.url, "?level=linearizable", &sql).await;
             match text.and_then(|it| http::rows(&it)) {
-                Err(_) if recorder.log.now() < sent + 30 * SECOND => {
+                Err(_) if recorder.log.now() < sent + patience => {
                     sleep(Duration::from_millis(250)).await
                 }
                 rows => break rows,
             }
         };
         let done = recorder.log.now();
+        patience *= u64::from(rows.is_ok());
         let answer = |row: &Value| rows_in(row[0].as_str().unwrap_or_default());
         let stuck =
             |failure| vec![Err(malformed(format!("{} is stuck: {failure:?}", node.target.name)))];

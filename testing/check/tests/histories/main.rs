@@ -306,6 +306,14 @@ fn nodes_that_differ_or_are_late_or_silent_have_not_converged() {
 }
 
 #[test]
+fn a_fleet_that_ends_in_silence_gets_a_verdict() {
+    let mut script = Script::new();
+    script.write(0);
+    script.settle(SECOND, [(); 3].map(|()| Err(error("not_ready"))));
+    assert_eq!(script.judge().violated(), [Converges]);
+}
+
+#[test]
 fn a_live_query_that_stays_behind_has_not_converged() {
     let mut script = Script::new();
     let id = script.write(0);

@@ -250,6 +250,10 @@ impl Script {
         let mut contents = Contents { opened: held.into(), closed, ..Contents::default() };
         change(&mut contents);
         self.add(Event::Contents(contents));
+        self.judge()
+    }
+
+    pub fn judge(self) -> Report {
         let lines = self.events.iter().map(|event| serde_json::to_string(event).unwrap());
         let events = lines.map(|line| serde_json::from_str(&line).unwrap()).collect();
         check::check(&Model::new(events, &self.outside).unwrap(), Promise::all())

@@ -119,7 +119,7 @@ A further 2,600 seeds, over four commits and the first six ranges, broke no prom
 | 2700300064 | In a fleet of two, an old clone took the place of a leader that was cut off. The term was broken and ended at slot 34, so the original, which had slot 35, was expelled. That is the design |
 | 4700300000 | Two of three voters booted from images that lacked a seal. That is a [known limit](../docs/known-issues.md#data-can-be-old-or-lost), and claims play no part |
 
-`meshrow-check run --claim-rate 100` records claims, counters, transfers and locks on real processes, over HTTP and PostgreSQL. The checker is `todc-utils`, which is small and has no dependencies, but was last released in 2023. `porcupine-rs` had three releases in the spring of 2026, but brings `criterion` and `paste` into every build. Porcupine itself needs Go. The default storm leaves no majority for most of its length, so add `--faults 2` to see more changes of leader. Three runs of 100 to 160 s kept the promise, with 2,300 writes and 147 in doubt. With its reads made local, the checker failed a run of 69 writes.
+`meshrow-check run --claim-rate 100` records claims, counters, transfers and locks on real processes, over HTTP and PostgreSQL. The checker was `todc-utils`, and [is now `porcupine-rs`](independent-checks.md). The default storm leaves no majority for most of its length, so add `--faults 2` to see more changes of leader. Three runs of 100 to 160 s kept the promise, with 2,300 writes and 147 in doubt. With its reads made local, the checker failed a run of 69 writes.
 
 With `--volumes` it cuts the power too. A run of 159 s on up to nine nodes had 12 power cuts, three of them of the whole fleet, with wipes, copies, a rollback, retirements, joins and schema changes. It kept every promise, with 1,216 linearizable writes and 55 in doubt. The first such run failed the check of keys, which did not know that a node may refuse an older key after a boot.
 
@@ -171,4 +171,3 @@ A new term's first offer often overtook its decree, and was dropped until the re
 - **A crash can pause a far client for over 3 s,** mostly when the lead then moves a second time. In the simulator with seven regions, one of three seeds took 3.3 s. [A patch](../experiments/claims/central-at-once.patch) cures that one, but 4 of 40 then still took 3.0 to 3.8 s. It came too late for the full tests.
 - **Measure on a quiet machine,** three times, with keys, and with etcd's rates among regions.
 - **Sweep the remaining seeds** of 20,000 with claims. That takes about nine hours of one core.
-- **Check a record with Porcupine** as well, since `todc-utils` is not maintained.

@@ -454,7 +454,9 @@ class Judge:
                         line,
                     )
         for line in self.of["read"] + self.of["unread"]:
-            if self.is_left_alone(line["node"], line["t0"], line["t1"]):
+            # A node that has booted opens its file to others a moment after it begins to answer.
+            since = line["t0"] - (line["way"] == "file")
+            if self.is_left_alone(line["node"], since, line["t1"]):
                 is_served = (
                     line["kind"] == "read" or line["reply"].get("code") == "overloaded"
                 )

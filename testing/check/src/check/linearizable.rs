@@ -1,16 +1,16 @@
 //! Linearizable tables: each request seems to take effect at one moment between its sending and its reply.
 //!
-//! The search for such an order is `todc-utils`', by the algorithm of Wing, Gong and Lowe. This file says only what
+//! The search for such an order is that of `porcupine-rs`, a port of Porcupine. This file says only what
 //! a group of rows does when it gets one request at a time. A write whose outcome is unknown gets its reply at the end
 //! of time, and one that was turned away is left out, so it must never show.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use todc_utils::{Action, History, Specification, WGLChecker};
+use porcupine_rs::{CheckResult, Operation, check_operations_timeout};
 
 use super::Finding;
 use crate::{
-    history::{Answer, Ask, COUNTER, Claim, Time},
+    history::{Answer, Ask, COUNTER, Claim},
     model::Model,
 };
 
@@ -18,6 +18,10 @@ use crate::{
 const EXPECTED: &str = "unreachable no_reply broke_before_commit unknown_outcome not_ready overloaded no_majority \
                         timeout 57000 40001";
 
+/// A group's search takes milliseconds, unless very many of its writes are in doubt.
+const SEARCH_TIME: Duration = Duration::from_secs(120);
+
+#[derive(Clone)]
 struct Group;
 
 /// Each row's value and unique value.
@@ -50,15 +54,16 @@ fn run(ask: Ask, rows: &mut Rows) -> Option<Answer> {
     }))
 }
 
-impl Specification for Group {
+impl porcupine_rs::Model for Group {
     type State = Rows;
-    type Operation = (Ask, Option<Answer>);
+    type Op = (Ask, Option<Answer>);
+    type Metadata = ();
 
     fn init() -> Rows {
         Rows::new()
     }
 
-    fn apply((ask, given): &Self::Operation, before: &Rows) -> (bool, Rows) {
+    fn step(before: &Rows, (ask, given): &Self::Op) -> (bool, Rows) {
         let mut after = before.clone();
         let (answer, after) =
             run(*ask, &mut after).map_or((Answer::Refused, before.clone()), |it| (it, after));
@@ -70,18 +75,15 @@ fn is_in_doubt(claim: &Claim) -> bool {
     claim.ask != Ask::Read && claim.reply.as_ref().is_err_and(|it| it.may_have_committed())
 }
 
-fn is_linearizable(claims: &[&Claim]) -> bool {
-    let mut actions = Vec::new();
-    for (client, claim) in claims.iter().enumerate() {
-        let operation = (claim.ask, claim.reply.clone().ok());
-        let done = if is_in_doubt(claim) { Time::MAX } else { claim.done };
-        actions.push(((claim.sent, 0), (client, Action::Call(operation.clone()))));
-        actions.push(((done, 1), (client, Action::Response(operation))));
-    }
-    actions.sort_by_key(|it| it.0);
-    WGLChecker::<Group>::is_linearizable(History::from_actions(
-        actions.into_iter().map(|it| it.1).collect(),
-    ))
+fn search(claims: &[&Claim]) -> CheckResult {
+    let operations = claims.iter().map(|claim| Operation::<Group> {
+        client_id: None,
+        call_time: claim.sent as i64,
+        return_time: if is_in_doubt(claim) { i64::MAX } else { claim.done as i64 },
+        op: (claim.ask, claim.reply.clone().ok()),
+        metadata: None,
+    });
+    check_operations_timeout(&Vec::from_iter(operations), SEARCH_TIME)
 }
 
 pub fn check(model: &Model, finding: &mut Finding) {
@@ -98,10 +100,16 @@ pub fn check(model: &Model, finding: &mut Finding) {
             finding.violation(format_args!("an error that it should not get: {claim:?}"));
         }
     }
-    for (group, _) in groups.iter().filter(|it| !is_linearizable(it.1)) {
-        finding.violation(format_args!(
-            "no order of the requests to group {group} gives their replies"
-        ));
+    for (group, claims) in &groups {
+        match search(claims) {
+            CheckResult::Ok => {}
+            CheckResult::Illegal => finding.violation(format_args!(
+                "no order of the requests to group {group} gives their replies"
+            )),
+            CheckResult::Unknown => finding.violation(format_args!(
+                "the search for an order of the requests to group {group} ran out of time"
+            )),
+        }
     }
     let count = |is: fn(&Claim) -> bool| model.claims.iter().filter(|it| is(it)).count();
     finding.needs(count(|it| matches!(it.reply, Ok(Answer::Returned(_)))), "writes");
@@ -115,7 +123,7 @@ pub fn check(model: &Model, finding: &mut Finding) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::history::Failure;
+    use crate::history::{Failure, Time};
 
     /// Each request is sent after the reply to the one before.
     fn passes(history: &[(Ask, Result<Answer, Failure>)]) -> bool {
@@ -128,7 +136,7 @@ mod tests {
             reply,
         };
         let claims = Vec::from_iter((0..).zip(history.iter().cloned()).map(claim));
-        is_linearizable(&Vec::from_iter(&claims))
+        search(&Vec::from_iter(&claims)) == CheckResult::Ok
     }
 
     #[test]

@@ -54,6 +54,22 @@ async fn of_two_blocks_that_read_a_row_and_write_it_only_one_commits() {
 }
 
 #[tokio::test]
+async fn a_snapshot_from_an_earlier_statement_hides_no_acknowledged_write() {
+    let (_cluster, a, b) = start().await;
+    let firsts = [
+        "SELECT total FROM total",
+        "UPDATE accounts SET balance = 1; SELECT total FROM total",
+        "SET TRANSACTION READ ONLY; SET meshrow.level = linearizable; SELECT 1",
+    ];
+    for first in firsts {
+        send(&b, &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {first}")).await;
+        let written = text(&a, "UPDATE users SET n = n + 1 RETURNING n").await;
+        assert_eq!(text(&b, "SELECT n FROM users").await, written, "{first}");
+        send(&b, "ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
 async fn a_schema_change_cannot_write_such_a_table() {
     let (_cluster, a, _b) = start().await;
     let both = "BEGIN; ALTER TABLE users ADD note text; UPDATE users SET note = 'x'; COMMIT";

@@ -205,9 +205,9 @@ impl Session {
         if changed.after != self.settings.after {
             // Reads never go backwards, so waiting once is enough.
             self.link.attend(self.server.node.wait_for(&changed.after, changed.timeout)).await?;
-            // A snapshot may be older. The next one is checked against what the client has seen.
+            // A snapshot may be older.
             if let Some(transaction) = &mut self.transaction {
-                (transaction.moment, transaction.rehearsal) = (None, None);
+                transaction.leave_snapshot();
             }
         }
         if !(local && last && self.transaction.is_none()) {

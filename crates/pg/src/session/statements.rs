@@ -96,7 +96,13 @@ impl Session {
         if !asks && !prepared.uses_linearizable() {
             return Ok(());
         }
-        Box::pin(self.link.attend(self.server.node.await_claims())).await
+        Box::pin(self.link.attend(self.server.node.await_claims())).await?;
+        // An earlier statement may have taken a snapshot without this wait.
+        if let Some(transaction) = self.transaction.as_mut().filter(|it| !it.has_awaited_claims) {
+            transaction.has_awaited_claims = true;
+            transaction.leave_snapshot();
+        }
+        Ok(())
     }
 
     /// The same at the level `linearizable`, for statements that run with their commit. The leader needs no such wait.

@@ -85,6 +85,8 @@ pub(super) struct Transaction {
     pub moment: Option<Lease<Moment>>,
     /// Where all of its steps have been taken.
     pub rehearsal: Option<Lease<Rehearsal>>,
+    /// Those two have every linearizable write that was acknowledged before it began.
+    pub has_awaited_claims: bool,
 }
 
 struct Drafted {
@@ -161,6 +163,7 @@ impl Transaction {
             cursors: Cursors::default(),
             moment: None,
             rehearsal: None,
+            has_awaited_claims: false,
         }
     }
 
@@ -300,9 +303,14 @@ impl Transaction {
         }
     }
 
+    /// The next statement gets a newer one, which is checked against what the client has seen.
+    pub fn leave_snapshot(&mut self) {
+        (self.moment, self.rehearsal) = (None, None);
+    }
+
     /// Gives the steps for the commit, and lets go of the rest.
     pub fn finish(&mut self) -> Arc<Vec<Step>> {
-        (self.moment, self.rehearsal) = (None, None);
+        self.leave_snapshot();
         std::mem::take(&mut self.steps)
     }
 
@@ -349,7 +357,7 @@ impl Transaction {
             Some(drafted) => (drafted.base, Some(drafted.draft)),
             None => (live.clone(), None),
         };
-        (self.moment, self.rehearsal) = (None, None);
+        self.leave_snapshot();
         if self.has_writes() {
             self.first_late_ddl.get_or_insert(self.ddl.len());
         }

@@ -17,10 +17,9 @@ use crate::{
 };
 
 pub fn check(model: &Model, finding: &mut Finding) {
-    let longest = model
-        .holders()
-        .max_by_key(|holder| holder.schema().changes.len())
-        .expect("there is an ending");
+    let Some(longest) = model.holders().max_by_key(|holder| holder.schema().changes.len()) else {
+        return finding.needs(0, "answers");
+    };
     let order = &longest.schema().changes;
     let mut first_of_length: HashMap<usize, &dyn Holder> = HashMap::new();
     for holder in model.holders() {

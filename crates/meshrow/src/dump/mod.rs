@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use meshrow_client::api::words::count;
-use meshrow_schema::Catalog;
+use meshrow_schema::{Catalog, OUTCOMES};
 use rusqlite::{Connection, OpenFlags};
 
 use crate::backup::download;
@@ -71,6 +71,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn chosen(mut catalog: Catalog, only: &[String]) -> anyhow::Result<Catalog> {
+    // No import takes it, and its saved results may quote rows that have been deleted.
+    catalog.tables.retain(|it| it.name != OUTCOMES || !it.is_linearizable());
+    let tables = &catalog.tables;
+    catalog
+        .indexes
+        .retain(|it| it.table != OUTCOMES || tables.iter().any(|it| it.name == OUTCOMES));
     for name in only {
         ensure!(catalog.table(name).is_some(), "there is no table called {name}");
     }

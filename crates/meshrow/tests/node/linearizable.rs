@@ -397,6 +397,21 @@ fn a_dump_or_a_backup_brings_its_unique_values_to_another_fleet() {
 }
 
 #[test]
+fn a_dump_has_no_saved_result_of_a_row_that_is_gone() {
+    let fleet = fleet(1);
+    let insert = "INSERT INTO hosts (name, app, ip) VALUES ('a', 'secret', 'x') RETURNING app";
+    decided(&fleet.n(0), "1", insert).ok();
+    decided(&fleet.n(0), "2", "DELETE FROM hosts").ok();
+    for format in ["sqlite", "postgres"] {
+        let words = ["dump", "--format", format, "--url", &fleet.n(0).url];
+        let dump = Command::new(BINARY).args(words).output().unwrap().stdout;
+        let dump = String::from_utf8(dump).unwrap().to_lowercase();
+        assert!(dump.contains("hosts") && !dump.contains("meshrow_outcomes"), "{dump}");
+        assert!(!dump.contains("736563726574"), "{dump}");
+    }
+}
+
+#[test]
 fn an_import_of_wide_rows_keeps_within_the_leaders_limit() {
     let (fleet, dir) = (fleet(1), tempfile::tempdir().unwrap());
     let path = dir.path().join("wide.db");

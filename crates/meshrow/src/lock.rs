@@ -101,7 +101,7 @@ impl Lock<'_> {
         let is_plain = |sql: &String| {
             let tokens = tokenize(sql);
             let is_named = |it: &Token, name| it.unquoted().eq_ignore_ascii_case(name);
-            tokens.get(2).is_some_and(|it| is_named(it, "meshrow_locks"))
+            tokens.get(2).is_some_and(|it| is_named(it, meshrow_schema::LOCKS))
                 && !tokens.iter().any(|it| is_named(it, "meshrow_linearizable"))
         };
         Ok(self.client.schema().await?.statements.iter().any(is_plain))

@@ -493,6 +493,18 @@ fn a_lock_takes_times_with_units_and_says_why_its_command_cannot_run() {
 }
 
 #[test]
+fn a_schema_file_drops_no_locks() {
+    let shell = Shell::with_nodes(1);
+    shell.run(&["lock", "a", "--", "true"]).ok();
+    let apply = || shell.feed(&["schema", "apply", "-", "--allow-destructive"], NOTES).ok();
+    assert!(!apply().contains("DROP"));
+    assert!(apply().contains("already matches"));
+    let names = shell.run(&["query", "--format", "json", "SELECT name FROM meshrow_locks"]).json();
+    assert_eq!(names[0]["name"], "a");
+    shell.run(&["lock", "a", "--", "true"]).ok();
+}
+
+#[test]
 fn no_wrong_log_level_silences_the_log() {
     let dir = tempfile::tempdir().unwrap();
     for (levels, words) in [("warning", "error: MESHROW_LOG"), ("", "founded")] {

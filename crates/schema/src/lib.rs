@@ -59,7 +59,7 @@ pub use fit::Fit;
 pub use forms::{COLUMN_CLAUSES, RANDOM_UUID, TypeName};
 pub use guards::{Guarding, without_guards};
 pub use lexer::{all_of, quote, quote_text};
-pub use linearizable::{OUTCOMES, declared_index, enforce_unique};
+pub use linearizable::{LOCKS, OUTCOMES, declared_index, enforce_unique};
 pub use loadable::Loadable;
 pub use names::{NamedTable, Names};
 pub use normalise::{MEMBERS_COLUMNS, Normaliser, syntax_error, with_plain_clock};

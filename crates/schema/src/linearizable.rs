@@ -12,6 +12,8 @@ use crate::{Catalog, Error, Index, quote};
 
 /// Has the outcome of each linearizable write that came with an idempotency key.
 pub const OUTCOMES: &str = "meshrow_outcomes";
+/// The table that `meshrow lock` creates for itself.
+pub const LOCKS: &str = "meshrow_locks";
 pub(crate) const OUTCOMES_TABLE: &str = "CREATE TABLE meshrow_outcomes (n INTEGER PRIMARY KEY, key BLOB, \
     outcome BLOB, CONSTRAINT meshrow_linearizable CHECK (1)) WITHOUT ROWID";
 pub(crate) const OUTCOMES_INDEX: (&str, &str) =

@@ -65,7 +65,9 @@ impl Follow {
 
 fn token(text: &Option<String>, file: &Option<PathBuf>) -> Result<Option<String>> {
     match (text, file) {
-        (Some(_), Some(_)) => bail!("give `access-token` or `access-token-file`, not both"),
+        (Some(_), Some(_)) => bail!(
+            "give `access-token` or `access-token-file`, not both. MESHROW_ACCESS_TOKEN counts as the first"
+        ),
         (None, Some(path)) => read_text(path).map(Some),
         (text, None) => Ok(text.clone()),
     }

@@ -15,7 +15,7 @@ use crate::plan::columns::{defaults, is_widening};
 use crate::plan::{described, doubt_in_column};
 use crate::rules::{is_checked_json, split_validity_tests};
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, canonical, clauses, has_words};
-use crate::{Catalog, Column, Error, Generated, Index, Table, View, forms, plan, quote};
+use crate::{Catalog, Column, Error, Generated, Index, LOCKS, Table, View, forms, plan, quote};
 
 /// A plan for a schema file. It has no steps if the file describes the live schema.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -46,10 +46,17 @@ impl Diff {
 }
 
 /// Compares `file`, the whole schema that is wanted, with `live`. Case, quoting, comments and the
-/// order of columns make no difference. What the file lacks is dropped.
+/// order of columns make no difference. What the file lacks is dropped, but for [`LOCKS`].
 pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     // Whatever differs from the live schema is judged at the end, with the whole plan.
-    let wanted = described(&tidy(file), &|name| live.has_name(name))?;
+    let (file, describe) = (tidy(file), |ddl: &str| described(ddl, &|name| live.has_name(name)));
+    let mut wanted = describe(&file)?;
+    // Without its table, a lock that is held could be taken again.
+    if let Some(locks) = live.table(LOCKS).filter(|it| it.is_linearizable())
+        && !wanted.has_name(LOCKS)
+    {
+        wanted = describe(&format!("{};\n{file}", locks.sql))?;
+    }
     let mut edits = Vec::new();
     for table in &live.tables {
         if let Some(new) = wanted.table(&table.name) {
@@ -142,7 +149,7 @@ impl<'a> TableEdit<'a> {
             |form: &&TableSyntax| !are_among(&checks(&form.constraints), &checks(&was.constraints));
         if table_traits(old) != table_traits(new) || forms.iter().all(adds_check) {
             refuse!(
-                "its primary key, table-level CHECKs or STRICT option differ from the file's, and \
+                "its primary key, table-level CHECKs or options differ from the file's, and \
                  cannot change. Create a new table, copy the rows, and drop this one"
             );
         }

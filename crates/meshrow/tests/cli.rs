@@ -505,6 +505,19 @@ fn a_schema_file_drops_no_locks() {
 }
 
 #[test]
+fn an_import_takes_no_lock_back() {
+    let shell = Shell::with_nodes(1);
+    shell.run(&["exec", NOTES]).ok();
+    shell.run(&["lock", "a", "--", "true"]).ok();
+    let dump = shell.run(&["dump"]).ok();
+    shell.run(&["lock", "a", "--", "true"]).ok();
+    let locks = || shell.run(&["query", "SELECT * FROM meshrow_locks"]).ok();
+    let before = locks();
+    shell.feed(&["import", "-", "--replace"], &dump).ok();
+    assert_eq!(locks(), before);
+}
+
+#[test]
 fn no_wrong_log_level_silences_the_log() {
     let dir = tempfile::tempdir().unwrap();
     for (levels, words) in [("warning", "error: MESHROW_LOG"), ("", "founded")] {

@@ -109,8 +109,9 @@ impl Source {
             if !only.is_empty() && !only.iter().any(|name| name.eq_ignore_ascii_case(&table)) {
                 continue;
             }
-            // It comes with the first linearizable table, and its rows are of no use in another fleet.
-            if table == meshrow_schema::OUTCOMES {
+            // Both are made when they are needed. Their rows are of no use in another fleet, and in
+            // this one an old row would free a lock that is held.
+            if [meshrow_schema::OUTCOMES, meshrow_schema::LOCKS].contains(&&*table) {
                 continue;
             }
             if is_bookkeeping {

@@ -85,7 +85,32 @@ Each figure is from one run of a release build without LTO, on eight cores of a 
 
 **The floor on one machine is two syncs, and etcd's is one.** A node syncs the bundle as an acceptor, and then its log before it shows the rows. etcd does not sync that an entry is committed. We could skip that too, but then a node could forget after a power cut a claim that it had shown, until some term ends. That breaks the promise that reads never go backwards, so the second sync stays.
 
-**A leader's crash** among seven regions took 4.3 to 4.5 s in three of six real runs. We blamed two closers that outbid each other, since a close takes four round trips and voters are only 0.3 s apart. So a voter that has obeyed a closer now gives way to it, which was in the last three of those runs. But the simulator then showed another cause, which is fixed: a run's first claim waited for the dead leader to confirm its start, and then as long again. A third was a distant closer that led for a moment, and then handed over. That [remains](#what-remains).
+**A leader's crash** among seven regions took 4.3 to 4.5 s in three of six real runs. We blamed two closers that outbid each other, since a close takes four round trips and voters are only 0.3 s apart. So a voter that has obeyed a closer now gives way to it, which was in the last three of those runs. But the simulator then showed another cause, which is fixed: a run's first claim waited for the dead leader to confirm its start, and then as long again. A third was a distant closer that led for a moment, and then handed over. [That is fixed too](#a-leaders-crash).
+
+### A leader's crash
+
+We had timed one claim from one client. The simulator's test now kills the leader of seven regions three times, 5 s after the last has returned. In half of the seeds, claims are under way as it dies. All six other nodes then get a claim every 0.2 s, and the pause lasts until the last is decided. That showed five causes.
+
+| Cause | Fix |
+|---|---|
+| Voters closed in the order of their ids. A distant one took 1.2 s for it, and the lead then moved again | The leader's pings name its *heirs*, best placed first. Each voter's own ranking could differ, and two would close at once |
+| Bundles that only some acceptors had counted came to the rest by repair, a second late. Those took the term for alive, and refused to stop | An acceptor also needs word from the leader itself |
+| The closed term's last bundles come just before its decree, so nodes sent their waiting requests to the dead leader | A term counts as silent for 0.4 s more |
+| A request to the dead leader waited out its 2 s, though the next term had begun | If the term has no bundle beyond what its node had at the sending, it cannot have run, and is sent again. Otherwise it is in doubt at once |
+| A run's first claim asked the acceptors about its start again in the new term | It asks during the silence, and keeps the answers |
+
+These are for 120 crashes, from seeds 0 to 39 of `a_leaders_crash_among_seven_regions_seldom_pauses_claims_for_three_seconds`:
+
+| Build | Median | Over 3 s | Longest |
+|---|---|---|---|
+| The last three fixes | 3.7 s | 67 | 5.5 s |
+| Those and heirs | 3.7 s | 61 | 5.4 s |
+| Those and word from the leader | 2.6 s | 27 | 4.5 s |
+| All five | 2.5 s | 3 | 3.4 s |
+
+With one claim from each node and an idle term, the old code had 34 over 3 s and up to 5.9 s. Heirs alone made that 5, and 4.9 s. [An earlier patch](../experiments/claims/central-at-once.patch) had the closer name the best voter without its answer, which left 4 of 40 over 3 s.
+
+The floor is the 1.5 s of silence, and then five round trips: one to stop, two for the decree, and two for the claim. A shorter silence would end sound terms on busy machines.
 
 ## The simulation
 
@@ -165,9 +190,9 @@ A new term's first offer often overtook its decree, and was dropped until the re
 
 ## What remains
 
-- **A mixed transaction that updates a row of a large insert** still makes its bundle depend on that insert. The leader learns so only after running it, and would have to run the bundle again without it.
-- **A node that lacks a large write** cannot apply the claim that follows it, nor any later one. Its own claims fail meanwhile.
+- **A mixed transaction that updates a row of a large insert** still makes its bundle depend on that insert. The leader learns so only after running it, and would have to run the bundle again without it. `known_issue_a_claim_that_updates_a_row_of_a_large_write_stalls_its_term` shows it.
+- **A node that lacks a large write** cannot apply the claim that follows it, nor any later one. Its own claims fail meanwhile, as in `known_issue_a_node_that_lacks_a_large_write_gets_no_claim_once_another_has_followed_that`.
 - **Only clients of voters** are spared the way back through the broadcast.
-- **A crash can pause a far client for over 3 s,** mostly when the lead then moves a second time. In the simulator with seven regions, one of three seeds took 3.3 s. [A patch](../experiments/claims/central-at-once.patch) cures that one, but 4 of 40 then still took 3.0 to 3.8 s. It came too late for the full tests.
+- **About one crash in forty pauses the farthest client for over 3 s,** by up to 0.4 s in the simulator.
 - **Measure on a quiet machine,** three times, with keys, and with etcd's rates among regions.
 - **Sweep the remaining seeds** of 20,000 with claims. That takes about nine hours of one core.

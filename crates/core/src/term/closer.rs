@@ -56,15 +56,23 @@ impl Closer {
         }
     }
 
-    /// A `better` run leads the next term in this one's place.
-    pub fn poll(&mut self, cx: &mut Context, term: &Term, wish: Option<Wish>, better: Option<Run>) {
+    /// A `better` run leads the next term in this one's place. `rank` is this node's among the leader's heirs.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        term: &Term,
+        wish: Option<Wish>,
+        better: Option<Run>,
+        rank: Option<u64>,
+    ) {
         // An answer stays true, but its node may since have lost what this one would have to fetch.
         self.answers.retain(|_, (_, came)| cx.now < *came + PATIENCE);
         let has_waited = |turn| {
             cx.silence > SILENCE + turn
                 && self.gave_way_at.is_none_or(|at| cx.now > at + GIVE_WAY + turn)
         };
-        let is_silent = has_waited(0) && has_waited(cx.ground.rank() * STAGGER);
+        let turn = || rank.unwrap_or_else(|| cx.ground.rank()) * STAGGER;
+        let is_silent = has_waited(0) && has_waited(turn());
         if !(wish.is_some() || is_silent && cx.ground.voters().contains(&cx.me)) {
             return;
         }

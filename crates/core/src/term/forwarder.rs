@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::spread::Spread;
-use super::{
-    Answer, Context, Ground, Message, PATIENCE, Request, SILENCE, TICK, Task, Term, in_frames,
-};
+use super::{Answer, Context, Ground, Message, PATIENCE, Request, SILENCE, TICK, Task, in_frames};
 use crate::ids::{HlcTimestamp, MILLI, Micros, OriginId, SECOND};
 
 /// A request that has no reply is sent again after this long. It is longer than any round trip.
 const REPEAT: Micros = 600 * MILLI;
+/// The bundles that end a silence may be a dead leader's last, which come just before the next term. So that term
+/// counts as silent for this much longer.
+const REVIVAL: Micros = 400 * MILLI;
 /// While the term lives, a request may wait this long for large writes to spread.
 const SPREAD_TIME: Micros = 30 * SECOND;
 
@@ -26,6 +27,8 @@ pub(super) struct Forwarder {
     /// The highest attempt that has had a reply, and when that came.
     replied: (u64, Micros),
     reviews_at: Micros,
+    /// The last term that was found silent, and until when that counts.
+    silent: Option<(OriginId, Micros)>,
     pub spread: Spread,
 }
 
@@ -35,10 +38,18 @@ struct Attempt {
     began: Micros,
     /// The large writes that it follows.
     awaited: Vec<HlcTimestamp>,
-    /// To which term it was sent, and when first.
-    sent: Option<(OriginId, Micros)>,
+    sent: Option<Sent>,
     /// When to send it again, unless it has a reply.
     repeats_at: Option<Micros>,
+}
+
+/// An attempt's first sending.
+#[derive(Clone, Copy)]
+struct Sent {
+    term: OriginId,
+    at: Micros,
+    /// The last slot that the node had applied. The attempt can be only in a later one.
+    after: u64,
 }
 
 impl Forwarder {
@@ -70,9 +81,17 @@ impl Forwarder {
 
     pub fn poll(&mut self, cx: &mut Context) {
         self.settle(cx);
+        let term = cx.ground.term().filter(|_| !cx.ground.is_broken());
+        if let Some(term) = term {
+            if cx.silence > SILENCE {
+                self.silent = Some((term.id, cx.now + REVIVAL));
+            }
+            let awaited = self.unsent.iter().flat_map(|it| &self.attempts[it].awaited);
+            self.spread.poll(cx, term, awaited);
+        }
         // What is never sent can be refused for certain.
-        let term = cx.ground.term().filter(|_| cx.silence <= SILENCE && !cx.ground.is_broken());
-        let mut due = term.map_or_else(Vec::new, |term| self.take_unsent(cx, term));
+        let term = term.filter(|it| self.silent_term(cx.now) != Some(it.id));
+        let mut due = if term.is_some() { self.take_unsent() } else { Vec::new() };
         if cx.now >= self.reviews_at {
             self.reviews_at = cx.now + TICK / 2;
             // While replies keep coming in order, the link is only full, and repeats would fill it further.
@@ -80,7 +99,7 @@ impl Forwarder {
             let is_unanswered = |(number, it): &(&u64, &Attempt)| {
                 (is_stuck || **number < replied)
                     && it.repeats_at.is_some_and(|at| cx.now >= at)
-                    && it.sent.map(|it| it.0) == term.map(|it| it.id)
+                    && it.sent.map(|it| it.term) == term.map(|it| it.id)
             };
             due.extend(self.attempts.iter().filter(is_unanswered).map(|it| *it.0));
             self.give_up(cx, &due, if term.is_some() { SPREAD_TIME } else { PATIENCE });
@@ -88,7 +107,11 @@ impl Forwarder {
         let (Some(term), Some(&oldest)) = (term, self.attempts.keys().next()) else { return };
         let requests = due.into_iter().filter_map(|number| {
             let attempt = self.attempts.get_mut(&number)?;
-            attempt.sent.get_or_insert((term.id, cx.now));
+            attempt.sent.get_or_insert(Sent {
+                term: term.id,
+                at: cx.now,
+                after: cx.ground.applied(),
+            });
             attempt.repeats_at = Some(cx.now + REPEAT);
             Some((number, attempt.request.clone()))
         });
@@ -97,10 +120,13 @@ impl Forwarder {
         }
     }
 
+    fn silent_term(&self, now: Micros) -> Option<OriginId> {
+        self.silent.filter(|(_, until)| now < *until).map(|(term, _)| term)
+    }
+
     /// Leaves those that wait for large writes.
-    fn take_unsent(&mut self, cx: &mut Context, term: &Term) -> Vec<u64> {
+    fn take_unsent(&mut self) -> Vec<u64> {
         let Self { attempts, unsent, spread, .. } = self;
-        spread.poll(cx, term, unsent.iter().flat_map(|it| &attempts[it].awaited));
         let is_free = |it: &mut u64| !attempts[it].awaited.iter().any(|it| spread.may_lack(it));
         unsent.extract_if(.., is_free).collect()
     }
@@ -122,11 +148,23 @@ impl Forwarder {
         }
     }
 
+    /// Submits again what went to a term that has since ended without a further bundle.
+    pub fn on_term_ended(&mut self, cx: &Context) {
+        let has_missed = |_: &u64, it: &mut Attempt| {
+            it.sent.is_some_and(|it| cx.ground.end_of(it.term).is_some_and(|end| end <= it.after))
+        };
+        for (_, attempt) in Vec::from_iter(self.attempts.extract_if(.., has_missed)) {
+            self.submit(attempt.began, attempt.ticket, attempt.request);
+        }
+    }
+
     /// Those that are `due` get their chance first. The other unsent ones may wait for `unsent_time`.
     fn give_up(&mut self, cx: &mut Context, due: &[u64], unsent_time: Micros) {
         let now = cx.now;
+        // No reply will come from its leader.
+        let dead = self.silent_term(now).filter(|it| cx.ground.end_of(*it).is_some());
         let is_overdue = |number: &u64, it: &mut Attempt| match it.sent {
-            Some((_, at)) => now >= at + PATIENCE,
+            Some(Sent { term, at, .. }) => now >= at + PATIENCE || Some(term) == dead,
             None => now >= it.began + unsent_time && !due.contains(number),
         };
         let overdue = Vec::from_iter(self.attempts.extract_if(.., is_overdue));

@@ -86,6 +86,8 @@ pub enum Message {
     Ping {
         sent: Micros,
         remoteness: Option<Remoteness>,
+        /// From the leader: the order in which the others are to close its term, should it fall silent.
+        heirs: Vec<MemberId>,
     },
     Pong {
         to: OriginId,

@@ -61,6 +61,8 @@ pub struct Participant {
     /// The term and the slot that were last applied, and when.
     place: Option<(OriginId, u64)>,
     heard: Micros,
+    /// When that term's leader last sent this node anything.
+    contacted: Micros,
     forwarder: Forwarder,
     acceptor: Acceptor,
     leader: Option<Leader>,
@@ -77,7 +79,8 @@ struct Context<'a> {
     now: Micros,
     me: Run,
     ground: &'a dyn Ground,
-    /// How long ago the node applied a bundle.
+    /// How long ago the node applied a bundle. For an acceptor it is at least the time since the leader's last message,
+    /// since repair may bring a dead leader's last bundles a second late.
     silence: Micros,
     out: Vec<Output>,
 }
@@ -114,6 +117,7 @@ impl Participant {
             me,
             place: None,
             heard: 0,
+            contacted: 0,
             forwarder: Forwarder::default(),
             acceptor: Acceptor::new(saved),
             leader: None,
@@ -137,6 +141,11 @@ impl Participant {
     /// `now` is on a steady clock. Carry the outputs out in order, and [`poll`](Self::poll) soon. Inputs that come
     /// between two polls share their messages.
     pub fn take(&mut self, now: Micros, ground: &dyn Ground, input: Input) -> Vec<Output> {
+        if let Input::Message(from, _) = &input
+            && ground.term().is_some_and(|it| it.leader == *from)
+        {
+            self.contacted = now;
+        }
         let mut cx = self.look(now, ground);
         match input {
             Input::Submit(ticket, request) => self.forwarder.submit(now, ticket, request),
@@ -165,7 +174,7 @@ impl Participant {
                 leader.is_moving |= better.is_some();
                 leader.is_outdated(&cx).then_some(wish)
             });
-            self.closer.poll(&mut cx, term, wish, better);
+            self.closer.poll(&mut cx, term, wish, better, self.placement.rank(self.me.member));
         } else if self.forwarder.has_unsent() {
             self.closer.open(&mut cx);
         }
@@ -193,10 +202,15 @@ impl Participant {
             self.heard = now;
             self.acceptor.forget_applied(ground);
         }
-        let mut cx =
-            Context { now, me: self.me, ground, silence: now - self.heard, out: Vec::new() };
-        if old.map(|it| it.0) != place.map(|it| it.0) {
+        let is_new = old.map(|it| it.0) != place.map(|it| it.0);
+        if is_new || !ground.term().is_some_and(|it| it.acceptors.contains(&self.me)) {
+            self.contacted = now;
+        }
+        let silence = now - self.heard.min(self.contacted);
+        let mut cx = Context { now, me: self.me, ground, silence, out: Vec::new() };
+        if is_new {
             self.closer = Closer::default();
+            self.forwarder.on_term_ended(&cx);
             self.acceptor.enter_term();
             self.placement.enter_term(now, ground.term().map(|it| it.leader.member));
             if let Some(leader) = self.leader.take() {
@@ -275,8 +289,8 @@ impl Participant {
                 }
             }
             Message::Holds(stamps) => self.forwarder.spread.on_holds(from.member, &stamps),
-            Message::Ping { sent, remoteness } => {
-                self.placement.on_ping(cx.now, from, remoteness);
+            Message::Ping { sent, remoteness, heirs } => {
+                self.placement.on_ping(cx.now, from, remoteness, heirs);
                 cx.send(from.member, Message::Pong { to: from.origin, sent });
             }
             Message::Pong { to, sent } if to == cx.me.origin => {

@@ -2,6 +2,9 @@
 //!
 //! A claim takes a round trip from its node to the leader, and one from there to a majority. The voters are spread
 //! over the fleet's regions, so they stand for the clients. Each times the others, and tells them what it finds.
+//!
+//! The leader also tells them who comes next. So after its crash the best placed voter closes the term, which it does
+//! soonest, and the lead need not move again.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,6 +19,8 @@ const SAMPLES: usize = 5;
 const LIFE: Micros = 3 * SECOND;
 /// A change of leader pauses claims for a few round trips, so it must save this much and a tenth of their time.
 const LEAST_GAIN: Micros = 20 * MILLI;
+/// Heirs' times are compared only this finely, so that their order seldom changes.
+const GRAIN: Micros = 10 * MILLI;
 /// A voter that has stopped leading may be unfit for it, and is not chosen for this long.
 const REST: Micros = 300 * SECOND;
 
@@ -34,7 +39,11 @@ pub(super) struct Placement {
     own: Option<Remoteness>,
     /// Each with the time when it came.
     others: BTreeMap<Run, (Remoteness, Micros)>,
+    /// The last time that each voter has given. There is no new one for some seconds after any voter's restart.
+    last_known: BTreeMap<MemberId, Micros>,
     leader: Option<MemberId>,
+    /// As that has last named them.
+    heirs: Vec<MemberId>,
     /// When each former leader stopped.
     resting: BTreeMap<MemberId, Micros>,
 }
@@ -46,10 +55,29 @@ impl Placement {
         self.trips.retain(|member, (_, at)| now < *at + LIFE && is_voter(member));
         self.others.retain(|_, (_, at)| now < *at + LIFE);
         self.resting.retain(|_, at| now < *at + REST);
+        self.last_known.retain(|member, _| is_voter(member));
         self.own = self.remoteness(voters.len());
+        let heirs =
+            if self.leader == Some(me.member) { self.name_heirs(&voters) } else { Vec::new() };
         for voter in voters.iter().filter(|it| **it != me && voters.contains(&me)) {
-            cx.send(voter.member, Message::Ping { sent: now, remoteness: self.own });
+            let (remoteness, heirs) = (self.own, heirs.clone());
+            cx.send(voter.member, Message::Ping { sent: now, remoteness, heirs });
         }
+    }
+
+    fn name_heirs(&self, voters: &[Run]) -> Vec<MemberId> {
+        let mut heirs = Vec::from_iter(voters.iter().map(|it| it.member));
+        heirs.retain(|it| Some(*it) != self.leader);
+        heirs.sort_by_key(|it| {
+            let time = self.last_known.get(it).copied().unwrap_or(Micros::MAX);
+            (!self.trips.contains_key(it), self.resting.contains_key(it), time / GRAIN)
+        });
+        heirs
+    }
+
+    /// How many of the leader's heirs come before this one.
+    pub fn rank(&self, member: MemberId) -> Option<u64> {
+        self.heirs.iter().position(|it| *it == member).map(|it| it as u64)
     }
 
     fn remoteness(&self, voters: usize) -> Option<Remoteness> {
@@ -61,7 +89,17 @@ impl Placement {
         Some(Remoteness { voters: trips.len(), time: trips.get(voters / 2)? + mean })
     }
 
-    pub fn on_ping(&mut self, now: Micros, from: Run, remoteness: Option<Remoteness>) {
+    pub fn on_ping(
+        &mut self,
+        now: Micros,
+        from: Run,
+        remoteness: Option<Remoteness>,
+        heirs: Vec<MemberId>,
+    ) {
+        if self.leader == Some(from.member) {
+            self.heirs = heirs;
+        }
+        self.last_known.extend(remoteness.map(|it| (from.member, it.time)));
         self.others.remove(&from);
         self.others.extend(remoteness.map(|it| (from, (it, now))));
     }
@@ -75,6 +113,9 @@ impl Placement {
 
     pub fn enter_term(&mut self, now: Micros, leader: Option<MemberId>) {
         let former = std::mem::replace(&mut self.leader, leader).filter(|it| Some(*it) != leader);
+        if former.is_some() {
+            self.heirs.clear();
+        }
         self.resting.extend(former.map(|it| (it, now)));
     }
 

@@ -69,8 +69,8 @@ impl Spread {
         term: &Term,
         awaited: impl Iterator<Item = &'a HlcTimestamp>,
     ) {
-        // The wait for a dead leader says nothing of how long the writes take.
-        self.inquiry.take_if(|it| it.term != term.id);
+        // The wait for a lost majority says nothing of how long the writes take.
+        self.inquiry.take_if(|it| it.term != term.id && it.ends_at.is_none());
         if let Some(inquiry) = self.inquiry.take_if(|it| it.is_over(cx.now, term)) {
             inquiry.stamps.into_iter().for_each(|it| self.forget(it));
         }
@@ -108,9 +108,10 @@ impl Spread {
 impl Inquiry {
     fn is_over(&mut self, now: Micros, term: &Term) -> bool {
         let holders = term.acceptors.iter().filter(|it| self.holders.contains(&it.member)).count();
-        if 2 * holders > term.acceptors.len() && self.holders.contains(&term.leader.member) {
+        if 2 * holders > term.acceptors.len() {
             self.ends_at.get_or_insert(now + GRACE.min(now - self.began));
         }
-        holders == term.acceptors.len() || self.ends_at.is_some_and(|at| now >= at)
+        let is_due = self.ends_at.is_some_and(|at| now >= at);
+        holders == term.acceptors.len() || is_due && self.holders.contains(&term.leader.member)
     }
 }

@@ -3,7 +3,7 @@
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_core::term::Answer;
 use meshrow_sim::network::Host;
-use meshrow_sim::world::Statement::{Pad, Upsert};
+use meshrow_sim::world::Statement::{Delete, Pad, Upsert};
 use meshrow_sim::world::{Mode, Settings, World};
 
 use crate::stage::{Outcome, Stage, play};
@@ -95,4 +95,92 @@ fn the_lead_moves_to_the_central_voter_and_stays_there() {
         assert_eq!((leader(&world, 0), world.disk(0).fleet_state.term().unwrap().id), (2, term));
         world.settle().unwrap();
     }
+}
+
+/// Kills the leader of seven regions three times, five seconds after the last has returned. Each of the others then gets a
+/// claim every 0.2 s for 2 s, and asks again as a client would. Gives how long it was until all were decided.
+fn pauses_after_crashes(seed: u64) -> Outcome<Vec<Micros>> {
+    let mut regions = Vec::from_iter(&meshrow_geo::regions()[..7]);
+    fastrand::Rng::with_seed(seed).shuffle(&mut regions);
+    let world = &mut World::new(seed, Settings::default(), regions);
+    world.until("seated", |world| world.disk(0).fleet_state.voters().len() == 7)?;
+    time_claim(world, 2)?;
+    world.run(15 * SECOND + seed % 10 * 100 * MILLI)?;
+    let mut pauses = Vec::new();
+    for _ in 0..3 {
+        // The last bundles are on their way as it dies, unless the seed leaves the term idle.
+        for step in (0..60).filter(|_| seed.is_multiple_of(2)) {
+            world.claim(step % 7, true);
+            world.run(10 * MILLI)?;
+        }
+        let (dead, began) = (leader(world, 0), world.now());
+        world.kill(dead);
+        let others = Vec::from_iter(world.hosts().filter(|it| *it != dead));
+        let mut waiting = Vec::new();
+        while world.now() < began + 2 * SECOND || !waiting.is_empty() {
+            if world.now() < began + 2 * SECOND && (world.now() - began).is_multiple_of(200 * MILLI)
+            {
+                waiting.extend(others.iter().map(|it| (*it, world.claim(*it, true).unwrap())));
+            }
+            world.run(10 * MILLI)?;
+            waiting.retain_mut(|(host, ticket)| {
+                match world.answer_to(*ticket) {
+                    Some(Answer::Decided(_)) => return false,
+                    Some(_) => *ticket = world.claim(*host, true).unwrap(),
+                    None => {}
+                }
+                true
+            });
+        }
+        pauses.push(world.now() - began);
+        world.start(dead)?;
+        world.run(5 * SECOND)?;
+    }
+    Ok(pauses)
+}
+
+/// About one crash in forty takes longer, as when another decree is in the way.
+#[test]
+fn a_leaders_crash_among_seven_regions_seldom_pauses_claims_for_three_seconds() -> Outcome {
+    let pauses = meshrow_seeds::seeds(0..8).map(pauses_after_crashes);
+    let mut pauses = pauses.collect::<Outcome<Vec<_>>>()?.concat();
+    pauses.sort_unstable();
+    println!("{pauses:?}");
+    assert!(pauses[pauses.len() * 4 / 5] < 3 * SECOND);
+    Ok(())
+}
+
+/// Makes a write of 8 MB, which takes 16 s to reach the `slow` hosts.
+fn behind_a_large_write(world: &mut World, slow: &[Host], from: Host) -> Outcome {
+    slow.iter().for_each(|it| world.network.narrow(*it, 500_000));
+    let inserts = (0..3).flat_map(|key| [Delete(1, key), Upsert(1, key)]);
+    world.write(from, inserts.chain([Pad(8_000_000)]).collect(), Mode::Local);
+    world.run(200 * MILLI)
+}
+
+#[test]
+fn known_issue_a_node_that_lacks_a_large_write_gets_no_claim_once_another_has_followed_that() {
+    play(3, |world| {
+        time_claim(world, 0)?;
+        let heavy = leader(world, 0);
+        let slow = (heavy + 1) % 3;
+        behind_a_large_write(world, &[slow], heavy)?;
+        assert!(time_claim(world, heavy)?.is_some());
+        assert_eq!(time_claim(world, slow)?, None);
+        Ok(())
+    });
+}
+
+/// Each claim changes one of the three rows that the large write has inserted.
+#[test]
+fn known_issue_a_claim_that_updates_a_row_of_a_large_write_stalls_its_term() {
+    play(3, |world| {
+        time_claim(world, 0)?;
+        let heavy = leader(world, 0);
+        let slow = [(heavy + 1) % 3, (heavy + 2) % 3];
+        behind_a_large_write(world, &slow, heavy)?;
+        let times = (0..20).map(|_| time_claim(world, slow[0])).collect::<Outcome<Vec<_>>>()?;
+        assert!(times.iter().any(|it| it.is_none_or(|it| it > SECOND)), "{times:?}");
+        Ok(())
+    });
 }

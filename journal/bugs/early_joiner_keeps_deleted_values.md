@@ -25,4 +25,16 @@ One of twenty joiners once had 886,640 remnants. The server guessed from a pull 
 
 The guess had a second hole. A joiner that first met a member with no rows replayed the founding from it, and then no longer looked empty.
 
-Now the asker says it. Until it has installed an image or started, a node that came empty marks its pulls, and no node that has rows answers them. `joiners.rs` in the simulator stages both cases. Such a joiner merges its image, which no joiner had done before. That failed on real nodes at first, since the image's header said that it had no write-ahead log. A joiner that is restarted between such a partial replay and its image still counts as having come with data.
+Now the asker says it. Until it has installed an image or started, a node that came empty marks its pulls, and no node that has rows answers them. `joiners.rs` in the simulator stages both cases. Such a joiner merges its image, which no joiner had done before. That failed on real nodes at first, since the image's header said that it had no write-ahead log.
+
+## And after a restart
+
+That mark came from a flag in memory. A joiner that restarted between a partial replay and its image counted as having come with data, and replayed the rest. The flag also went with the first image, though that may have no rows.
+
+Saving the flag would need a new file, synced before the first replay. But the disk already says it: a node is *bare* if its member has never started, and it has never held a row. The flag is gone.
+
+That is right only if a bare node gets its first row from a snapshot and in no other way. A peer of 0.5.0 ignores the mark, and a push may stray. So the inbox, which every peer's transaction passes, drops those with rows while the node is bare, and a snapshot follows. Holding them there was the other choice, but nothing would then pull again if the donor died.
+
+A bare node also asks for its admission at once, as an empty one does, since its image must follow that. So a copy of a directory that never had a row now joins as an empty one.
+
+**Tests.** `a_joiner_that_restarts_after_a_partial_replay_still_takes_a_snapshot` in the simulator, and `a_joiner_drops_rows_until_a_snapshot_has_brought_the_first`. We first tried to stage the push in the simulator, and that test passed without the fix, since a starting node declines pushes.

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::Bundle;
-use crate::control::{Control, Span};
+use crate::control::{Control, Decree, Span};
 use crate::ids::{HlcTimestamp, Micros, OriginId, TxnId};
 use crate::mapped;
 
@@ -210,6 +210,16 @@ impl Txn {
     /// The encoded row effects; empty in a control transaction.
     pub fn rows(&self) -> &Bytes {
         &self.rows
+    }
+
+    /// Whether it may change a row: it is a client's write, a bundle with effects, or a migration with
+    /// some.
+    pub fn has_rows(&self) -> bool {
+        match self.control() {
+            None => self.sealed_by_bundle().is_none() || !self.rows.is_empty(),
+            Some(Control::Decree { decree: Decree::Migration(it), .. }) => it.rows.is_some(),
+            Some(_) => false,
+        }
     }
 
     /// The encoding, in two parts that [`Txn::decode`] takes joined.

@@ -63,6 +63,11 @@ impl Engine {
         self.inbox.hold_backlog(now, self.anti_entropy.may_skip_backlog(now));
         self.inbox.set_overrun(self.anti_entropy.is_overrun(now));
         self.inbox.release(now, &mut self.node.out);
+        if let Some((from, id)) = self.inbox.take_barred()
+            && self.anti_entropy.on_barred(now, from, id)
+        {
+            self.look_for_donors(now, from);
+        }
         self.meeting.attend(&mut self.node, &self.inbox, now);
         self.start_snapshot(now);
         self.together.attend(&mut self.node, now);

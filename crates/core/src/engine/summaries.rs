@@ -112,8 +112,7 @@ impl Engine {
             return;
         }
         if retired || self.is_adrift(now) {
-            // The other side has not admitted it, and so would make it no joiner's image.
-            self.startup.may_replay_rows = true;
+            self.startup.is_disowned = true;
             // The snapshot's fleet state will show that this node's state cannot be kept.
             return self.anti_entropy.demand_snapshot(now.steady, from);
         }

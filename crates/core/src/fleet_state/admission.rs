@@ -28,6 +28,12 @@ impl FleetState {
         self.members.contains_key(&member) || self.is_retired(member)
     }
 
+    /// Whether this is the state of a joiner that has yet to get a row. It may have replayed the fleet's
+    /// first transactions, from a peer that had no rows yet.
+    pub fn is_bare_for(&self, member: MemberId) -> bool {
+        !self.has_had_rows() && !self.has_history(member)
+    }
+
     /// Whether this run may be the first of a member.
     pub fn admits_run(&self, member: MemberId, origin: OriginId) -> bool {
         self.admitted(member).is_some_and(|it| it.origin == origin)

@@ -39,7 +39,7 @@ impl FleetState {
         let author = origin.member;
         match txn.control() {
             // An idle term's bundles leave nothing to prune.
-            None if txn.sealed_by_bundle().is_some() && txn.rows().is_empty() => {}
+            None if !txn.has_rows() => {}
             None => {
                 self.last_rows = self.last_rows.max(stamp.time);
                 // One with a key is from before format 6, which some nodes may have and others not.

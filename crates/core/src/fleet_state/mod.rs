@@ -225,9 +225,9 @@ impl FleetState {
         self.fleet == FleetId::default()
     }
 
-    /// Whether any origin that is not closed has written a row.
+    /// Whether it holds any transaction that [has rows](Txn::has_rows).
     pub fn has_had_rows(&self) -> bool {
-        self.origins.values().any(Origin::has_rows)
+        self.last_rows > 0
     }
 
     /// The latest time of any transaction applied.

@@ -53,8 +53,9 @@ fn a_node_that_joins_as_the_first_seal_passes_takes_a_snapshot() -> Outcome {
     })
 }
 
-#[test]
-fn a_joiner_that_first_meets_a_member_with_no_rows_still_takes_a_snapshot() -> Outcome {
+/// The joiner replays the founding from a member that is cut off from the only voter's rows. The cut
+/// heals after `meanwhile`.
+fn first_meet_a_member_with_no_rows(meanwhile: impl Fn(&mut World, Host)) -> Outcome {
     (0..SEEDS).try_for_each(|seed| {
         let world = &mut just_founded(seed)?;
         let (stale, joiner) = (world.add_host(), world.add_host());
@@ -64,7 +65,21 @@ fn a_joiner_that_first_meets_a_member_with_no_rows_still_takes_a_snapshot() -> O
         world.boot(joiner);
         world.run(5 * SECOND)?;
         assert!(!world.disk(joiner).fleet_state.is_empty(), "seed {seed}: it has replayed nothing");
+        meanwhile(world, joiner);
         world.network.heal(cut);
         assert_joins_by_snapshot(world, joiner, &format!("seed {seed}"))
+    })
+}
+
+#[test]
+fn a_joiner_that_first_meets_a_member_with_no_rows_still_takes_a_snapshot() -> Outcome {
+    first_meet_a_member_with_no_rows(|_, _| {})
+}
+
+#[test]
+fn a_joiner_that_restarts_after_a_partial_replay_still_takes_a_snapshot() -> Outcome {
+    first_meet_a_member_with_no_rows(|world, joiner| {
+        world.kill(joiner);
+        world.boot(joiner);
     })
 }

@@ -28,7 +28,7 @@ use crate::engine::Action;
 use crate::engine::delivery::assembly::Assembly;
 use crate::engine::node::Outbox;
 use crate::fleet_state::{FleetState, Verdict};
-use crate::ids::{Address, HlcTimestamp, Micros, OriginId, SECOND, TxnId};
+use crate::ids::{Address, HlcTimestamp, MemberId, Micros, OriginId, SECOND, TxnId};
 use crate::txn::{Fragment, Txn};
 use crate::writer::LARGE_BYTES;
 
@@ -82,6 +82,10 @@ pub struct Inbox {
     assembly: Assembly,
     pace: Pace,
     holds_seals: bool,
+    /// Whose inbox it is. A joiner's drops all rows until a snapshot has brought the first.
+    member: Option<MemberId>,
+    /// The last transaction that was dropped for that, and who sent it.
+    barred: Option<(Address, TxnId)>,
     /// While a snapshot's draft takes what waits here: what it has yet to be given.
     sequel: Option<Vec<Txn>>,
     /// How many times a queue's head has been looked at.
@@ -106,10 +110,21 @@ impl Inbox {
             assembly: Assembly::default(),
             pace: Pace::default(),
             holds_seals: false,
+            member: None,
+            barred: None,
             sequel: None,
             #[cfg(test)]
             looks: 0,
         }
+    }
+
+    pub fn of(self, member: MemberId) -> Self {
+        Self { member: Some(member), ..self }
+    }
+
+    /// A transaction that was dropped since the last call, because a joiner must not replay it.
+    pub fn take_barred(&mut self) -> Option<(Address, TxnId)> {
+        self.barred.take()
     }
 
     pub fn admitted(&self) -> &FleetState {
@@ -397,6 +412,13 @@ impl Inbox {
                 Verdict::Early => {
                     let wait = self.early(head, queue);
                     return self.waits.file(origin, wait);
+                }
+                Verdict::Ready
+                    if self.member.is_some_and(|me| self.admitted.is_bare_for(me))
+                        && head.has_rows() =>
+                {
+                    self.barred = Some((queue.source, head.id()));
+                    None
                 }
                 Verdict::Ready => {
                     let is_unneeded = self.admitted.is_frozen(head)

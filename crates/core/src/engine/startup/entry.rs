@@ -202,9 +202,11 @@ impl Starter<'_> {
         let Some(gate) = &mut self.startup.gate else { return self.node.state };
         let passage = gate.passage(now, &self.node.durable, self.inbox, is_rolled_back);
         let waited = now - gate.since;
-        // An empty directory is admitted while it catches up. Any other may yet be replaced.
-        let may_ask =
-            !self.startup.came_with_data || passage == Passage::Closed(Obstacle::Unadmitted);
+        // A directory without rows is admitted while it catches up, since its image must follow that.
+        // Any other may yet be replaced.
+        let may_ask = !self.startup.came_with_data
+            || self.node.durable.is_bare_for(self.node.member)
+            || passage == Passage::Closed(Obstacle::Unadmitted);
         if is_new && may_ask && fleet.is_ok() && !gate.is_admitted(&self.node.durable) {
             let sponsors = gate.sponsors();
             self.ask_to_join(now, &sponsors);

@@ -54,8 +54,8 @@ pub struct Startup {
     is_member: bool,
     /// Whether the directory held a fleet's data when this run began.
     pub came_with_data: bool,
-    /// It came with data, or has installed a snapshot since.
-    pub may_replay_rows: bool,
+    /// It has turned to a side that has not admitted it, and so would make it no joiner's image.
+    pub is_disowned: bool,
     /// The member that this directory was, if it has had to join anew.
     pub former_member: Option<MemberId>,
     /// Whether it answers although no peer has been heard since it started.
@@ -107,7 +107,7 @@ impl Startup {
             tenants: Tenants::new(),
             is_member,
             came_with_data,
-            may_replay_rows: came_with_data,
+            is_disowned: false,
             former_member: boot.former_member,
             alone: false,
             gate: Some(
@@ -127,13 +127,15 @@ impl Startup {
         self.gate.iter().flat_map(Gate::answering).collect()
     }
 
-    /// Whether it came empty, and any rows that the fleet has by now must come from a snapshot. It may
-    /// have replayed the fleet's first transactions, from a peer that had no rows yet.
+    /// Whether any rows that the fleet has by now must come from a snapshot. The disk alone says so,
+    /// and a restart changes nothing.
     pub fn is_bare(&self, node: &Node) -> bool {
-        node.durable.is_empty()
-            || !self.may_replay_rows
-                && self.gate.is_some()
-                && !node.durable.has_started(node.member)
+        node.durable.is_empty() || self.gate.is_some() && node.durable.is_bare_for(node.member)
+    }
+
+    /// See [`Site::is_joining`](crate::transfer::Site::is_joining).
+    pub fn needs_joiners_image(&self, node: &Node) -> bool {
+        self.may_join() && (node.durable.is_empty() || self.is_bare(node) && !self.is_disowned)
     }
 
     /// Whether its member had run before this start.

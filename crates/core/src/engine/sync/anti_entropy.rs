@@ -327,6 +327,11 @@ impl AntiEntropy {
         self.plan(|planner, _| planner.review_replay(now, around))
     }
 
+    /// See [`Planner::on_barred`].
+    pub fn on_barred(&mut self, now: Micros, from: Address, id: TxnId) -> bool {
+        self.plan(|planner, _| planner.on_barred(now, from, id))
+    }
+
     /// Asks for this peer's snapshot, unless another is on its way.
     pub fn demand_snapshot(&mut self, now: Micros, donor: Address) {
         self.plan(|planner, _| planner.demand(now, donor));

@@ -10,7 +10,7 @@ use super::forecast::{Forecast, Meter, Speed, Standpoint};
 use super::views::{VIEW_LIFE, View, Views, by_distance};
 use crate::engine::delivery::inbox::MAX_ARREARS_BYTES;
 use crate::fleet_state::FleetState;
-use crate::ids::{Address, MILLI, Micros, SECOND};
+use crate::ids::{Address, MILLI, Micros, SECOND, TxnId};
 use crate::wire::{Rest, Standing, VersionVector, Want};
 
 /// When one log lacks something, other peers have this long to supply it before a snapshot.
@@ -231,6 +231,13 @@ impl Planner {
         let is_trimmed = around.may_save_time && count >= TRIMMED;
         let goes_on = around.ready && count > SHORT_GAP && now < self.merging_until;
         self.plan(now, if is_trimmed || goes_on { DONOR_GRACE } else { GONE_GRACE }, from, wants)
+    }
+
+    /// A joiner has dropped rows that were pushed, or that a peer of 0.5.0 has served. It needs no snapshot
+    /// if it starts in time to pull them.
+    pub fn on_barred(&mut self, now: Micros, from: Address, id: TxnId) -> bool {
+        let want = Want { origin: id.origin, after: id.version - 1, until: id.version };
+        self.plan(now, GONE_GRACE, from, vec![want])
     }
 
     /// Others of this node's side have begun to merge a snapshot of this donor. Nodes judge a gap a

@@ -106,6 +106,26 @@ impl Node {
     }
 }
 
+/// A peer of 0.5.0 serves it rows, and a push may reach it.
+#[test]
+fn a_joiner_drops_rows_until_a_snapshot_has_brought_the_first() {
+    let (mut founded, joiner) = (FleetState::default(), MemberId(9));
+    let address = ([127, 0, 0, 1], 1).into();
+    let member_info = MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
+    founded.apply(&Author::new(LIVE).found(1, FleetId(1), MemberId(1), member_info));
+    let inbox = Inbox::new(founded.clone()).of(joiner);
+    let mut node = Node { inbox, durable: founded, live_version: 1, ..Node::new() };
+    node.write_live(Vec::new());
+    assert_eq!(node.durable.version(LIVE), 1);
+    assert_eq!(node.inbox.take_barred().map(|it| it.1.version), Some(2));
+
+    node.durable.apply(&rows(LIVE, 2, node.now, Vec::new()));
+    node.inbox.reset(&node.durable);
+    node.now += 1;
+    node.write_live(Vec::new());
+    assert_eq!((node.durable.version(LIVE), node.inbox.take_barred()), (3, None));
+}
+
 #[test]
 fn a_backlog_goes_in_stamp_order_at_a_pace_that_starts_slowly() {
     let mut node = Node::new();

@@ -133,6 +133,15 @@ fn or_ignore_skips_a_row_only_for_a_constraint_that_the_user_wrote() {
 }
 
 #[test]
+fn an_earlier_or_ignore_does_not_change_what_an_insert_into_a_strict_table_does() {
+    let [mut a] = fleet("CREATE TABLE t (k INT PRIMARY KEY, a INT NOT NULL, b INT) STRICT");
+    let breaks_both = ["INSERT INTO t VALUES (1, NULL, 'x')"];
+    let first = refusal(&mut a, &breaks_both);
+    a.write(1, &["INSERT OR IGNORE INTO t VALUES (2, 2, 2)"]);
+    assert_eq!(refusal(&mut a, &breaks_both).error, first.error);
+}
+
+#[test]
 fn a_clients_or_ignore_never_makes_a_peers_update_fail() {
     let [mut a, mut b] =
         fleet("CREATE TABLE t (k PRIMARY KEY, n, doc, g AS (json(ifnull(doc, ''))))");

@@ -21,6 +21,7 @@ pub struct Layout {
     next_column_id: ColumnId,
     pub has_generated: bool,
     pub is_linearizable: bool,
+    pub is_strict: bool,
     pub max_value_bytes: u64,
     pub key: Vec<KeyPart>,
     /// See [`rules::guard`].
@@ -113,6 +114,7 @@ impl Layout {
             next_column_id: table.next_column_id,
             has_generated,
             is_linearizable: table.is_linearizable(),
+            is_strict: table.strict,
             max_value_bytes: max_value_bytes(table),
             key: Vec::new(),
             guard: rules::guard(table),

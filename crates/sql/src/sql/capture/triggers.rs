@@ -56,7 +56,10 @@ impl Triggers {
 
     /// What to run before a statement that writes to this table, unless it surely has its triggers.
     pub fn needed_by(&mut self, layout: &Layout) -> Option<Arc<[String]>> {
-        let ddl = || (0..EVENTS.len()).map(|event| trigger(layout, event, &self.prefix)).collect();
+        let captures = (0..EVENTS.len()).map(|event| trigger(layout, event, &self.prefix));
+        // With a guard SQLite checks types before `NOT NULL`. No outcome may depend on earlier statements.
+        let ddl =
+            || captures.chain(layout.is_strict.then(|| guard(layout, &self.prefix))).collect();
         (!self.settled.contains(&layout.id))
             .then(|| self.tentative.entry(layout.id).or_insert_with(ddl).clone())
     }
@@ -88,19 +91,13 @@ impl Triggers {
         Ok(())
     }
 
-    /// The DDL of the trigger that runs a table's [guard](crate::sql::pitfalls::guard) before each
-    /// insert. A table gets it only once a client needs it, since it slows peers' inserts too.
+    /// The DDL of the trigger that runs a table's [guard](Layout::guard) before each insert. Unless it is
+    /// `STRICT`, a table gets that only once a client needs it, since it slows peers' inserts too.
     ///
     /// Updates must have no such trigger. For it, SQLite would compute generated columns with NULL
     /// in place of the columns that it does not read, and that can make a peer's update fail.
     pub fn guard(&self, table: &str) -> Option<String> {
-        let layout = self.table(table)?;
-        let (prefix, id, table) = (&self.prefix, layout.id, quote(&layout.name));
-        Some(format!(
-            "CREATE TEMP TRIGGER IF NOT EXISTS {prefix}_{id}_GUARD BEFORE INSERT
-             ON main.{table} BEGIN {} END",
-            layout.guard
-        ))
+        self.table(table).map(|layout| guard(layout, &self.prefix))
     }
 
     /// Removes all triggers.
@@ -139,6 +136,14 @@ impl Triggers {
 
 fn drop_trigger(conn: &Connection, name: &str) -> Result<()> {
     Ok(conn.execute_batch(&format!("DROP TRIGGER IF EXISTS temp.{}", quote(name)))?)
+}
+
+fn guard(layout: &Layout, prefix: &str) -> String {
+    let (id, table, body) = (layout.id, quote(&layout.name), &layout.guard);
+    format!(
+        "CREATE TEMP TRIGGER IF NOT EXISTS {prefix}_{id}_GUARD BEFORE INSERT
+         ON main.{table} BEGIN {body} END"
+    )
 }
 
 /// Passes the new row's columns, if there is one, and then the old row's, if there is one.

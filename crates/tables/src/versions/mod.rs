@@ -59,6 +59,9 @@ const PACKED_QUEUES: usize = 5;
 const JOIN_RATE: usize = 8;
 /// Small batches share a step. One for each would take most of the writer's time while a join lasts.
 const LEAST_JOIN_STEP: usize = 64 << 10;
+/// Pruning counts this many recent entries as one, since it reads none of them. A step must drop more than a
+/// batch adds, or a busy writer would never catch up.
+const RECENT_PER_EFFORT: usize = 16;
 
 pub struct Versions {
     /// What the open batch has changed. A rollback need only clear this, unless `flushed`.
@@ -245,7 +248,7 @@ impl Versions {
         self.recent.oldest().is_some_and(|time| time <= point) || self.spilled.needs_pruning(point)
     }
 
-    /// Drops about `budget` of the entries that have nothing newer than `point`.
+    /// Drops entries that have nothing newer than `point`, with the effort of about `budget` spilled ones.
     pub fn prune(&mut self, point: Micros, mut budget: usize) -> Result<()> {
         self.flushed = true;
         if point > self.pruned() {
@@ -254,7 +257,7 @@ impl Versions {
         // First, or a spilled entry would show again when the recent one over it goes.
         self.spilled.expire(point)?;
         while budget > 0 && self.recent.oldest().is_some_and(|time| time <= point) {
-            budget = budget.saturating_sub(self.recent.pop()?);
+            budget = budget.saturating_sub(self.recent.pop()?.div_ceil(RECENT_PER_EFFORT));
         }
         self.spilled.sweep(budget)
     }

@@ -28,6 +28,10 @@ use crate::{Result, Spool};
 
 /// The index grows one shard at a time, so that no commit waits for all of it to be rehashed.
 const SHARDS: usize = 64;
+/// A shard is swept whenever one slot in this many is of a chunk that has been pruned.
+const STALE_DIVISOR: usize = 8;
+/// And at least once for this many chunks that leave the queue.
+const CHUNKS_PER_SWEEP: i64 = 1 << 12;
 /// The most keys that are warmed together.
 const WARMED: usize = 32;
 /// What merging a smaller chunk has loaded is still in the processor's cache when the chunk is indexed.
@@ -41,9 +45,19 @@ pub(super) struct Chunk {
     bytes: Bytes,
     /// To confirm one entry costs as much as to confirm forty. So a pass over many confirms them at its end.
     is_mapped: bool,
+    counts: Counts,
 }
 
-/// Where a key's latest entry is.
+/// Of a chunk's entries, once it is indexed.
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    all: u32,
+    /// Those that no later entry has replaced, and the tombstones among them.
+    latest: u32,
+    tombstones: u32,
+}
+
+/// Where a key's latest entry is. It is *stale* once its chunk has been pruned.
 struct Slot {
     hash: u32,
     /// The low bits of the chunk's id.
@@ -64,6 +78,9 @@ pub(super) struct Queue {
     shards: [HashTable<Slot>; SHARDS],
     hasher: RandomState,
     tombstones: u64,
+    /// To find a pruned chunk's slots would take a miss of the cache for each, so they are swept out later.
+    stale: usize,
+    next_swept: usize,
 }
 
 pub(super) struct Recent {
@@ -76,7 +93,8 @@ pub(super) struct Recent {
 impl Chunk {
     /// `bytes` are entries, of which none is later than `newest`.
     pub fn new(newest: Micros, bytes: &[u8]) -> Self {
-        Self { newest, bytes: Bytes::copy_from_slice(bytes), is_mapped: false }
+        let (bytes, counts) = (Bytes::copy_from_slice(bytes), Counts::default());
+        Self { newest, bytes, is_mapped: false, counts }
     }
 
     pub fn len(&self) -> usize {
@@ -116,14 +134,26 @@ pub(super) fn entry(bytes: &[u8], offset: u32) -> Option<(&[u8], &[u8], u32)> {
 }
 
 impl Chunks {
-    fn of(&self, slot: &Slot) -> &Chunk {
-        &self.queue[slot.chunk.wrapping_sub(self.first_id as u32) as usize]
+    fn place_of(&self, slot: &Slot) -> usize {
+        slot.chunk.wrapping_sub(self.first_id as u32) as usize
     }
 
-    fn entry(&self, slot: &Slot) -> (&[u8], &[u8]) {
-        let (key, versions, _) =
-            self.of(slot).confirmed_entry(slot.offset).expect("it was read when it was indexed");
-        (key, versions)
+    /// A stale slot has none.
+    fn of(&self, slot: &Slot) -> Option<&Chunk> {
+        self.queue.get(self.place_of(slot))
+    }
+
+    fn entry(&self, slot: &Slot) -> Option<(&[u8], &[u8])> {
+        let entry = self.of(slot)?.confirmed_entry(slot.offset);
+        let (key, versions, _) = entry.expect("it was read when it was indexed");
+        Some((key, versions))
+    }
+
+    fn pop(&mut self) -> Option<Chunk> {
+        let chunk = self.queue.pop_front()?;
+        self.first_id += 1;
+        self.bytes -= chunk.bytes.len() + size_of::<Chunk>();
+        Some(chunk)
     }
 
     fn next_id(&self) -> i64 {
@@ -138,8 +168,9 @@ fn widen(hash: u32) -> u64 {
 
 impl Default for Queue {
     fn default() -> Self {
-        let (chunks, hasher, tombstones) = Default::default();
-        Self { chunks, shards: std::array::from_fn(|_| HashTable::new()), hasher, tombstones }
+        let (chunks, hasher, tombstones, stale, next_swept) = Default::default();
+        let shards = std::array::from_fn(|_| HashTable::new());
+        Self { chunks, shards, hasher, tombstones, stale, next_swept }
     }
 }
 
@@ -153,14 +184,16 @@ impl Queue {
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
         let (shard, hash) = self.locate(key);
         let slots = self.shards[shard].iter_hash(widen(hash)).filter(|slot| slot.hash == hash);
-        slots.map(|slot| self.chunks.entry(slot)).find(|it| it.0 == key).map(|it| it.1)
+        slots.filter_map(|slot| self.chunks.entry(slot)).find(|it| it.0 == key).map(|it| it.1)
     }
 
     /// Starts to load what [`get`](Self::get) will need for these keys. No step waits for another key's, so
     /// their waits for memory overlap.
     pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
         for slot in self.warm_slots(keys).into_iter().flatten() {
-            crate::file::mapped::prefetch(&self.chunks.of(slot).bytes[slot.offset as usize..][..1]);
+            if let Some(chunk) = self.chunks.of(slot) {
+                crate::file::mapped::prefetch(&chunk.bytes[slot.offset as usize..][..1]);
+            }
         }
     }
 
@@ -202,41 +235,88 @@ impl Queue {
                 self.chunks.queue[at].confirmed_entry(offset).ok_or_else(damaged)?;
             let (shard, hash) = self.locate(key);
             let slot = Slot { hash, chunk: id as u32, offset };
-            let is_it = |slot: &Slot| slot.hash == hash && self.chunks.entry(slot).0 == key;
-            match self.shards[shard].entry(widen(hash), is_it, |slot| widen(slot.hash)) {
-                Entry::Vacant(entry) => _ = entry.insert(slot),
-                Entry::Occupied(mut entry) => {
-                    let old = std::mem::replace(entry.get_mut(), slot);
-                    self.tombstones -=
-                        u64::from(RowVersions::encodes_tombstone(self.chunks.entry(&old).1));
+            let is_it = |slot: &Slot| {
+                slot.hash == hash && self.chunks.entry(slot).is_some_and(|it| it.0 == key)
+            };
+            let is_tombstone = RowVersions::encodes_tombstone(versions);
+            let old = match self.shards[shard].entry(widen(hash), is_it, |slot| widen(slot.hash)) {
+                Entry::Vacant(entry) => {
+                    entry.insert(slot);
+                    None
                 }
-            }
-            self.tombstones += u64::from(RowVersions::encodes_tombstone(versions));
+                Entry::Occupied(mut entry) => Some(std::mem::replace(entry.get_mut(), slot)),
+            };
+            let counts = &mut self.chunks.queue[at].counts;
+            (counts.all, counts.latest) = (counts.all + 1, counts.latest + 1);
+            counts.tombstones += u32::from(is_tombstone);
+            self.tombstones += u64::from(is_tombstone);
+            old.into_iter().for_each(|old| self.note_replaced(&old));
             offset = next;
         }
         Ok(())
     }
 
-    /// Calls `visit` with the offset of each entry, and whether it was its key's latest.
-    fn take_oldest(&mut self, mut visit: impl FnMut(u32, bool)) -> Option<Chunk> {
-        let chunk = self.chunks.queue.pop_front()?;
+    fn note_replaced(&mut self, slot: &Slot) {
+        let was_tombstone =
+            self.chunks.entry(slot).is_some_and(|it| RowVersions::encodes_tombstone(it.1));
+        let at = self.chunks.place_of(slot);
+        let counts = &mut self.chunks.queue[at].counts;
+        counts.latest -= 1;
+        counts.tombstones -= u32::from(was_tombstone);
+        self.tombstones -= u64::from(was_tombstone);
+    }
+
+    /// Gives the number of its entries.
+    fn drop_oldest(&mut self) -> Option<usize> {
+        let Counts { all, latest, tombstones } = self.chunks.pop()?.counts;
+        self.tombstones -= u64::from(tombstones);
+        self.stale += latest as usize;
+        let most = self.shards.iter().map(HashTable::len).sum::<usize>() / STALE_DIVISOR;
+        while self.stale > most {
+            self.sweep();
+        }
+        self.sweep_in_turn();
+        Some(all as usize)
+    }
+
+    /// No stale slot may last until the low bits of its chunk's id come again.
+    fn sweep_in_turn(&mut self) {
+        if self.stale > 0 && self.chunks.first_id % CHUNKS_PER_SWEEP == 0 {
+            self.sweep();
+        }
+    }
+
+    fn sweep(&mut self) {
+        let (shard, chunks) = (&mut self.shards[self.next_swept], &self.chunks);
+        let before = shard.len();
+        shard.retain(|slot| chunks.of(slot).is_some());
+        self.stale -= before - shard.len();
+        if shard.capacity() > 8 * before {
+            shard.shrink_to(2 * before, |slot| widen(slot.hash));
+        }
+        self.next_swept = (self.next_swept + 1) % SHARDS;
+    }
+
+    /// Calls `visit` with the offset of each entry that was its key's latest.
+    fn take_oldest(&mut self, mut visit: impl FnMut(u32)) -> Option<Chunk> {
         let (id, mut offset) = (self.chunks.first_id, 0);
-        self.chunks.first_id += 1;
-        self.chunks.bytes -= chunk.bytes.len() + size_of::<Chunk>();
+        let chunk = self.chunks.pop()?;
+        self.tombstones -= u64::from(chunk.counts.tombstones);
         let mut turns = (0..WARMED).cycle();
-        while let Some((key, versions, next)) = entry(&chunk.bytes, offset) {
+        while let Some((key, _, next)) = entry(&chunk.bytes, offset) {
             if turns.next() == Some(0) {
                 self.warm_slots(chunk.keys_from(offset));
             }
             let (shard, hash) = self.locate(key);
             let is_it = |slot: &Slot| (slot.chunk, slot.offset) == (id as u32, offset);
-            let latest = self.shards[shard].find_entry(widen(hash), is_it).map(|it| it.remove());
-            self.tombstones -=
-                u64::from(latest.is_ok() && RowVersions::encodes_tombstone(versions));
-            visit(offset, latest.is_ok());
+            if let Ok(latest) = self.shards[shard].find_entry(widen(hash), is_it) {
+                latest.remove();
+                visit(offset);
+            }
             offset = next;
         }
         chunk.confirm();
+        self.sweep_in_turn();
         Some(chunk)
     }
 }
@@ -268,9 +348,7 @@ impl Recent {
 
     /// Removes the oldest chunk, and gives the number of its entries.
     pub fn pop(&mut self) -> Result<usize> {
-        let mut count = 0;
-        self.take_oldest(|_, _| count += 1)?;
-        Ok(count)
+        Ok(self.remove_oldest(Queue::drop_oldest)?.unwrap_or(0))
     }
 
     /// Removes the oldest chunks, leaving at most `bytes`. Gives those of their entries that no
@@ -279,20 +357,23 @@ impl Recent {
         let (mut chunks, mut places) = (Vec::new(), Vec::new());
         while self.queue.chunks.bytes > bytes {
             let number = chunks.len() as u32;
-            let note =
-                |offset, is_latest: bool| places.extend(is_latest.then_some((number, offset)));
-            chunks.extend(self.take_oldest(note)?);
+            let note = |offset| places.push((number, offset));
+            chunks.extend(self.remove_oldest(|queue| queue.take_oldest(note))?);
         }
         Ok(Sorted::new(chunks, places))
     }
 
-    fn take_oldest(&mut self, visit: impl FnMut(u32, bool)) -> Result<Option<Chunk>> {
+    /// Deletes from the file the chunk that `take` removes from memory.
+    fn remove_oldest<T>(
+        &mut self,
+        take: impl FnOnce(&mut Queue) -> Option<T>,
+    ) -> Result<Option<T>> {
         let id = self.queue.chunks.first_id;
-        let Some(chunk) = self.queue.take_oldest(visit) else { return Ok(None) };
+        let Some(taken) = take(&mut self.queue) else { return Ok(None) };
         if !self.direct.set(Own::Recent, &[Integer(id)])? {
             self.delete.execute([ValueRef::Integer(id)])?;
         }
-        Ok(Some(chunk))
+        Ok(Some(taken))
     }
 
     /// The newest time in the oldest chunk.
@@ -331,7 +412,8 @@ fn read_chunks(conn: &Connection) -> Result<(i64, Vec<Chunk>)> {
     let Some(spool) = spool else { return Ok((first_id, heap)) };
     let mut bytes = spool.finish()?;
     let is_mapped = is_mapped(&bytes);
-    let chunk = |(newest, len)| Chunk { newest, bytes: bytes.split_to(len), is_mapped };
+    let counts = Counts::default();
+    let chunk = |(newest, len)| Chunk { newest, bytes: bytes.split_to(len), is_mapped, counts };
     Ok((first_id, found.into_iter().map(chunk).collect()))
 }
 

@@ -50,7 +50,8 @@ impl Recent {
         self.delete.execute([id])?;
         self.insert.execute([id, newest, ValueRef::Blob(&new)])?;
         self.queue.chunks.bytes = self.queue.chunks.bytes - old.len() + new.len();
-        self.queue.chunks.queue[at] = Chunk::new(dater.newest, &new);
+        let chunk = &mut self.queue.chunks.queue[at];
+        *chunk = Chunk { counts: chunk.counts, ..Chunk::new(dater.newest, &new) };
         Ok(())
     }
 }

@@ -25,6 +25,8 @@ const NULL: u64 = REAL;
 const PART_BYTES: usize = 1 << 20;
 /// Most values are shorter.
 const SHORT_BYTES: usize = 256;
+/// No cell takes more besides its text or blob, nor does a row's table with its end.
+const CELL_BYTES: usize = 16;
 /// They take at most this part of the free disk.
 const DISK_DIVISOR: u64 = 16;
 
@@ -40,6 +42,30 @@ impl Before {
     pub fn new(dir: Arc<Path>, limit: usize) -> Self {
         let spool = (limit > 0).then(|| Spool::new(dir.clone()));
         Self { dir, spool, limit, has_looked_at_disk: false }
+    }
+
+    /// Does what the next three do, and more quickly if the row is short.
+    #[inline]
+    pub fn add_row<'a>(
+        &mut self,
+        table: TableId,
+        cells: impl Iterator<Item = (ColumnId, Sql<'a>)> + Clone,
+    ) {
+        let Some(spool) = &mut self.spool else { return };
+        let length = |(_, value): (_, Sql)| CELL_BYTES + value.as_bytes().map_or(0, <[u8]>::len);
+        let most = CELL_BYTES + cells.clone().map(length).sum::<usize>();
+        if spool.len() + most > self.limit.min(PART_BYTES) {
+            self.begin_row(table);
+            cells.for_each(|(column, value)| self.add_cell(column, value));
+            return self.end_row();
+        }
+        let put = |out: &mut Vec<u8>| {
+            out.reserve(most.max(SHORT_BYTES.saturating_sub(out.len())));
+            put_row(out, table, cells);
+        };
+        if spool.append(put).is_err() {
+            self.spool = None;
+        }
     }
 
     pub fn begin_row(&mut self, table: TableId) {

@@ -110,7 +110,17 @@ impl Recorder {
         Ok(Local { rows, row_count: self.rows, before, ..Local::default() })
     }
 
-    /// Takes each of an old row's values in turn, and keeps those that the change may replace.
+    /// Keeps those of an old row's values that the change may replace. It is empty if there is none.
+    #[inline]
+    pub fn keep_old_row(&mut self, change: Change<'_>, old: &[ValueRef<'_>]) {
+        if !self.is_paused && !old.is_empty() {
+            let cells = old.iter().enumerate().filter(|(at, _)| change.touches(*at));
+            let cells = cells.map(|(at, value)| (change.layout.columns[at].id, *value));
+            self.before.add_row(change.layout.id, cells);
+        }
+    }
+
+    /// The same, for each of its values in turn.
     #[inline]
     pub fn keep_old(&mut self, change: Change<'_>, at: usize, value: ValueRef<'_>) {
         if self.is_paused {

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use bumpalo::Bump;
 use foldhash::HashMap;
 use meshrow_core::rows::TableId;
-use meshrow_model::Statement;
+use meshrow_model::{Params, Statement, Value};
 
 pub use self::evaluator::{Evaluation, Evaluators};
 pub use self::evaluator::{MAX_TRACED_BYTES, Terrain, traced_limits};
@@ -34,6 +34,7 @@ pub use self::source::{Latest, Source};
 pub use self::trial::ChangedKeys;
 pub(crate) use self::trial::{Ground, Trials};
 pub use self::unmerged::Unmerged;
+use crate::file::mapped::prefetch;
 use crate::sql::capture::Spare;
 use crate::{Line, Request, Schema, Seen, Step};
 
@@ -47,6 +48,8 @@ const MAX_KNOWN_BYTES: (usize, usize) = (128 << 10, 512);
 const MAX_COPIES: usize = 64;
 /// The new texts that one request may bring.
 const MAX_LEARNT: usize = 8;
+/// So many statements are fetched ahead, and as many values of each, and so many bytes of a text.
+const FETCHED: (usize, usize) = (16, 320);
 
 /// What is known of clients' statements under one schema.
 #[derive(Default)]
@@ -96,6 +99,9 @@ impl Plans {
             Request::Script(it) if !it.undone.is_empty() => return None,
             Request::Script(it) => it.steps.len() + it.new.len(),
         };
+        if let Request::Statements(statements) = request {
+            fetch(statements.given());
+        }
         let mut planned = Vec::with_capacity(count.min(MAX_STATEMENTS));
         for at in 0..Some(count).filter(|count| *count <= MAX_STATEMENTS)? {
             let (mut statement, line, seen) = match request {
@@ -125,6 +131,27 @@ impl Plans {
             }
         }
         unknown.is_empty().then_some(planned)
+    }
+}
+
+/// Another core has made the statements. Asked for together, their parts come from there side by side.
+fn fetch(statements: &[Statement]) {
+    let first = &statements[..statements.len().min(FETCHED.0)];
+    let head = |bytes: &[u8]| prefetch(&bytes[..bytes.len().min(FETCHED.1)]);
+    let values = |statement| match statement {
+        &Statement { params: Params::Positional(ref values), .. } => {
+            &values[..values.len().min(FETCHED.0)]
+        }
+        _ => &[],
+    };
+    for statement in first {
+        head(statement.sql.as_bytes());
+        prefetch(values(statement));
+    }
+    for value in first.iter().flat_map(values) {
+        if let Value::Text(text) = value {
+            head(text.as_bytes());
+        }
     }
 }
 

@@ -238,7 +238,7 @@ impl<'a> Run<'a> {
             self.recorder.rows() < MAX_ROWS.0 && self.recorder.bytes() < MAX_EFFECT_BYTES;
         (is_allowed && has_room).then_some(())?;
         let change = Change::new(&plan.table, op, &plan.assigned);
-        old.iter().enumerate().for_each(|(at, value)| self.recorder.keep_old(change, at, *value));
+        self.recorder.keep_old_row(change, old);
         self.recorder.add(change, new, old).ok()?;
         let row = if is_there { new } else { old };
         self.source.on_change(plan, op, row, !old.is_empty());

@@ -209,7 +209,7 @@ impl Query {
             Op::Insert => old.clear(),
             Op::Update => {}
         }
-        old.iter().enumerate().for_each(|(at, value)| recorder.keep_old(change, at, *value));
+        recorder.keep_old_row(change, &old);
         recorder.add(change, &new, &old)
     }
 }

@@ -4,6 +4,7 @@
 measure.py DRIVER NODES KEEP SHAPE RATE SECONDS PINS [FLAG...]
 
 SHAPE is own, half or peer. PINS has each node's cores, such as 0-3,4-9. PERF=FILE also records a profile.
+WARMUP has the seconds that come first. Versions overflow their queue only after a million rows.
 """
 
 import json
@@ -15,13 +16,13 @@ import urllib.request
 from collections import Counter
 from pathlib import Path
 
-WARMUP = 2
+WARMUP = int(os.environ.get("WARMUP", "2"))
 Look = tuple[float, dict[str, float], Counter[str]]
 
 
-def first_node(keep: Path, nodes: int) -> tuple[int, str] | None:
+def find_node(keep: Path, nodes: int, at: int) -> tuple[int, str] | None:
     for manifest in keep.glob(f"*-{nodes}-nodes-*/run/fleet.json"):
-        node = json.loads(manifest.read_text())["nodes"][0]
+        node = json.loads(manifest.read_text())["nodes"][at]
         if node["pid"]:
             return node["pid"], node["http"]
     return None
@@ -57,7 +58,7 @@ def watch(bench: subprocess.Popen[bytes], keep: Path, nodes: int, secs: float) -
     while bench.poll() is None:
         time.sleep(0.2)
         try:
-            node = first_node(keep, nodes)
+            node = find_node(keep, nodes, 0)
             if node and look(*node, threads)[1]["rows_applied"] > 1000:
                 break
         except (OSError, ValueError, KeyError):
@@ -69,9 +70,12 @@ def watch(bench: subprocess.Popen[bytes], keep: Path, nodes: int, secs: float) -
         graph = os.environ.get("PERF_FLAGS", "").split()
         record = ["perf", "record", "-q", "-F", "1500", *graph, "-o", profile]
         subprocess.Popen([*record, "-p", str(node[0]), "sleep", str(secs - 0.5)])
+    second = find_node(keep, nodes, 1) or node
     began, counts, usage = look(*node, threads)
+    other = -look(*second, {})[2]["writer"]
     time.sleep(secs - 0.5)
     ended, later, used = look(*node, threads)
+    other += look(*second, {})[2]["writer"]
     grown = {name: count - counts.get(name, 0) for name, count in later.items()}
     rows = grown["rows_applied"] or 1
     used.subtract(usage)
@@ -80,7 +84,8 @@ def watch(bench: subprocess.Popen[bytes], keep: Path, nodes: int, secs: float) -
     return (
         f"took {rows / (ended - began) / 1e3:.0f}k, {used.total() / rows / 1e3:.1f} us "
         f"({', '.join(costs)}), again {again:.0%}, "
-        f"writer in line {grown['queued'] / 1e9 / (ended - began):.0%}"
+        f"writer in line {grown['queued'] / 1e9 / (ended - began):.0%}, "
+        f"n1's busy {other / 1e9 / (ended - began):.0%}"
     )
 
 
@@ -106,9 +111,11 @@ def main() -> int:
         if bench.wait():
             print(f"{shape} FAILED", seen, log.read_text()[-300:])
             return 1
-    lag = json.loads(report.read_text())["figures"]["lag"]["ms"]
+    figures = json.loads(report.read_text())["figures"]
+    lag, ack = figures["lag"]["ms"], figures["writes"]["plain_ack_ms"]
     cores = pins.split(",")[0]
-    print(f"{shape} on {cores} at {rate}: p50 {lag['p50']} p99 {lag['p99']}, {seen}")
+    times = f"lag {lag['p50']:.0f}/{lag['p99']:.0f} ack {ack['p50']:.0f}/{ack['p99']:.0f}"
+    print(f"{shape} on {cores} at {rate}: {times}, {seen}")
     return 0
 
 

@@ -57,6 +57,11 @@ impl RowVersions {
         bytes.starts_with(&[1, (APART << 1 | 1) as u8])
     }
 
+    /// Whether `encode` may have written these bytes for a key with an insert or delete.
+    pub fn encodes_life(mut bytes: &[u8]) -> bool {
+        take_varint(&mut bytes).and_then(|_| take_varint(&mut bytes)).is_none_or(|it| it & 1 == 1)
+    }
+
     /// [`newest`](Self::newest), from what `encode` wrote.
     pub fn newest_encoded(mut input: &[u8]) -> Option<Micros> {
         let (input, mut previous) = (&mut input, HlcTimestamp::default());

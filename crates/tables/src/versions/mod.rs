@@ -138,6 +138,15 @@ impl Versions {
         Ok(lay_over(is_recent, out, self.spilled.get(key, stamp.time, op, is_in_order)?))
     }
 
+    /// The stamp of a key's winning insert or delete, however old, or else the default. `known` is what
+    /// [`read`](Self::read) has just given for the key.
+    pub fn since(&mut self, key: &[u8], known: &RowVersions) -> Result<HlcTimestamp> {
+        if known.life.since != HlcTimestamp::default() {
+            return Ok(known.life.since);
+        }
+        self.spilled.since(key, self.bulk.as_ref().is_some_and(Bulk::is_in_order))
+    }
+
     pub fn put(&mut self, key: &[u8], versions: RowVersions) -> Result<()> {
         self.set(key, &versions)
     }
@@ -207,6 +216,7 @@ impl Versions {
     fn spill_to(&mut self, bytes: usize) -> Result<()> {
         let mut entries = self.recent.pop_sorted(bytes)?;
         self.direct.begin_own_sql()?;
+        self.spilled.open_run(entries.count());
         while let Some((key, versions)) = entries.entry() {
             self.spilled.add(key, versions)?;
             entries.advance();

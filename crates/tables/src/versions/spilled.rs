@@ -6,13 +6,13 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use meshrow_core::ids::Micros;
+use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Op, RowVersions, ValueRef};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
 use super::blocks::{Blocks, Builder, Cursor, Named, RunId, Source, after, is_expired};
-use super::filter::Filter;
+use super::filter::{Filter, Sought};
 use super::packing::Words;
 use super::scan::Joined;
 use super::{UNDATED, damaged, decode, join};
@@ -91,23 +91,31 @@ impl Run {
     ) -> Result<()> {
         self.bytes += builder.add(blocks, self.id, key, versions)? as u64;
         self.entries += 1;
+        self.filter.get_mut().into_iter().flatten().for_each(|it| it.add(key, versions));
         self.is_bare &= RowVersions::encodes_bare_insert(versions);
         self.tombstones += u64::from(RowVersions::encodes_tombstone(versions));
         Ok(())
+    }
+
+    /// One that has yet to be built is given only if it `is_worth_building`.
+    fn filter(&self, is_worth_building: impl FnOnce() -> bool) -> Option<&Filter> {
+        match self.filter.get() {
+            Some(Some(filter)) if filter.is_whole() => Some(filter),
+            _ if self.joining.is_some() || !is_worth_building() => None,
+            _ => self.filter.get_or_init(|| Filter::new(self.entries)).as_ref(),
+        }
     }
 
     /// Keys that come in order share their blocks, and need no filter.
     fn get(
         &self,
         (blocks, cursor): (&mut impl Source, &mut Cursor),
-        key: &[u8],
+        sought @ Sought { key, .. }: Sought,
         is_in_order: bool,
     ) -> Result<Option<RowVersions>> {
         if !is_in_order
-            && !cursor.is_near(key)
-            && self.joining.is_none()
-            && let Some(filter) = self.filter.get_or_init(|| Filter::new(self.entries))
-            && filter.rules_out(blocks, self.named(), key)?
+            && let Some(filter) = self.filter(|| !cursor.is_near(key))
+            && filter.rules_out(blocks, self.named(), sought)?
         {
             return Ok(None);
         }
@@ -131,15 +139,13 @@ impl Runs<'_> {
         if older == self.list.len() && op == Op::Update {
             return Ok(None);
         }
-        if std::mem::replace(&mut cursors.edition, self.edition) != self.edition {
-            cursors.list.clear();
-            cursors.list.extend(self.list.iter().map(|run| Cursor::new(run.named())));
-        }
+        self.renew(cursors);
+        let sought = Sought::any(key);
         let mut look = |is_beaten: &dyn Fn(&Run) -> bool| -> Result<_> {
             let mut versions = None;
             for (at, (run, cursor)) in self.list.iter().zip(&mut cursors.list).enumerate().rev() {
                 if !(at < older && is_beaten(run) || run.is_gone()) {
-                    versions = join(versions, run.get((blocks, cursor), key, is_in_order)?);
+                    versions = join(versions, run.get((blocks, cursor), sought, is_in_order)?);
                 }
             }
             Ok(versions)
@@ -148,6 +154,31 @@ impl Runs<'_> {
             // That a key is dead may be outdated by an insert in a run that was left out.
             Some(versions) if op != Op::Update && versions.is_tombstone() => look(&|_| false),
             versions => Ok(versions),
+        }
+    }
+
+    /// The stamp of the insert or delete that all of a key's versions have, or else the default.
+    fn since(
+        self,
+        (blocks, cursors): (&mut impl Source, &mut Cursors),
+        key: &[u8],
+        is_in_order: bool,
+    ) -> Result<HlcTimestamp> {
+        self.renew(cursors);
+        let (sought, runs) = (Sought::life(key), self.list.iter().zip(&mut cursors.list));
+        for (run, cursor) in runs.rev().filter(|it| !it.0.is_gone()) {
+            let since = run.get((blocks, cursor), sought, is_in_order)?.map(|it| it.life.since);
+            if let Some(since) = since.filter(|it| *it != HlcTimestamp::default()) {
+                return Ok(since);
+            }
+        }
+        Ok(HlcTimestamp::default())
+    }
+
+    fn renew(self, cursors: &mut Cursors) {
+        if std::mem::replace(&mut cursors.edition, self.edition) != self.edition {
+            cursors.list.clear();
+            cursors.list.extend(self.list.iter().map(|run| Cursor::new(run.named())));
         }
     }
 }
@@ -207,10 +238,14 @@ impl Spilled {
         self.save.execute([ValueRef::Text(RUNS.as_bytes()), ValueRef::Blob(&runs)]).map(drop)
     }
 
-    fn new_run(&self) -> Run {
+    /// It will have up to so many keys, if that is known.
+    fn new_run(&self, keys: Option<u64>) -> Run {
+        let is_searched = self.runs.iter().any(|run| run.filter.get().is_some());
+        let filter = keys.filter(|_| is_searched).and_then(Filter::for_new_run);
+        let filter = filter.map_or_else(OnceLock::new, |it| Some(it).into());
         let ids = self.runs.iter().flat_map(|run| run.joining.iter().flat_map(|it| &it.sources));
         let last = ids.chain(self.runs.iter().map(|run| &run.id)).max();
-        Run { id: last.map_or(1, |id| id + 1), is_bare: true, ..Run::default() }
+        Run { id: last.map_or(1, |id| id + 1), is_bare: true, filter, ..Run::default() }
     }
 
     /// A tombstone counts in each run that has it, until they are joined or gone.
@@ -236,6 +271,15 @@ impl Spilled {
     ) -> Result<Option<RowVersions>> {
         let runs = Runs { list: &self.runs, edition: self.edition };
         runs.get((&mut self.blocks, &mut self.cursors), key, time, op, is_in_order)
+    }
+
+    /// See [`Runs::since`].
+    pub fn since(&mut self, key: &[u8], is_in_order: bool) -> Result<HlcTimestamp> {
+        if self.runs.is_empty() {
+            return Ok(HlcTimestamp::default());
+        }
+        let runs = Runs { list: &self.runs, edition: self.edition };
+        runs.since((&mut self.blocks, &mut self.cursors), key, is_in_order)
     }
 
     /// Gives the undated entries a time, and if it `rewrites` them stores that in each.
@@ -269,11 +313,18 @@ impl Spilled {
         self.open.is_some()
     }
 
+    /// Starts a run, unless one is open or it would have no keys.
+    pub fn open_run(&mut self, keys: usize) {
+        if self.open.is_none() && keys > 0 {
+            self.open = Some((self.new_run(Some(keys as u64)), Builder::new(false)));
+        }
+    }
+
     /// Adds an entry to the open run, or starts one. Keys must come in order.
     pub fn add(&mut self, key: &[u8], versions: &[u8]) -> Result<()> {
         let (run, builder) = match &mut self.open {
             Some(open) => open,
-            None => self.open.insert((self.new_run(), Builder::new(false))),
+            None => self.open.insert((self.new_run(None), Builder::new(false))),
         };
         if key <= builder.key() {
             return Err(Error::Storage("versions came out of order".into()));
@@ -302,9 +353,10 @@ impl Spilled {
         }
         let sources = &self.runs[self.runs.len() - count..];
         if let Some(newest) = sources.iter().map(|run| run.newest).max() {
+            let keys = sources.iter().map(|run| run.entries).sum();
             let sources = sources.iter().map(|run| run.id).collect();
             let joining = Some(Joining { sources, next: Vec::new() });
-            self.runs.push(Run { newest, joining, ..self.new_run() });
+            self.runs.push(Run { newest, joining, ..self.new_run(Some(keys)) });
         }
     }
 

@@ -46,6 +46,9 @@ fn change(
     let whole = model.entry(key.to_vec()).or_insert(RowVersions::forgotten(true));
     let known = versions.get(key, stamp, op).unwrap();
     let mut known = known.unwrap_or(RowVersions::forgotten(whole.life.live));
+    let pruned = versions.pruned();
+    let unpruned = |stamp: HlcTimestamp| (stamp.time > pruned).then_some(stamp);
+    assert_eq!(unpruned(versions.since(key, &known).unwrap()), unpruned(whole.life.since));
     for merged in [whole, &mut known] {
         merged.merge(stamp, &effect, 0, |_| Ok::<_, ()>(Some(Value::Null))).unwrap();
     }
@@ -117,6 +120,8 @@ fn runs_give_what_a_map_would_through_joins_pruning_and_restarts() {
             let key = random_key(rng);
             let found = versions.get(&key, HlcTimestamp::default(), Op::Update).unwrap();
             assert_eq!(since(point, found), since(point, model.get(&key).cloned()), "seed {seed}");
+            let fresh = (now % 50 == 0).then(|| Versions::open(&conn).unwrap().tombstones());
+            assert!(fresh.is_none_or(|it| it == versions.tombstones()), "seed {seed}");
             joined |= spilled::read_runs(&conn).unwrap().len() > 8;
             assert!(spilled::read_runs(&conn).unwrap().len() < 40);
             packed = packed || now % 100 == 0 && has_packed_blocks(&conn);

@@ -104,14 +104,12 @@ impl Replica {
                 _ => layouts.admit(effect, &mut key)?,
             };
             if let Some(layout) = layout {
-                // An update needs the row's insert, however old.
-                let back_to = if effect.op == Op::Update { HlcTimestamp::default() } else { stamp };
                 if let Tables::ChangeLater(lives) = &tables
                     && let Some(life) = lives.get(&key[..])
                 {
                     self.judge.forget(true);
                     self.judge.versions.life = *life;
-                } else if !self.versions.read(&key, back_to, effect.op, &mut self.judge.versions)? {
+                } else if !self.versions.read(&key, stamp, effect.op, &mut self.judge.versions)? {
                     self.judge.forget(true);
                 }
                 let versions = &self.judge.versions;
@@ -119,8 +117,11 @@ impl Replica {
                     // Peers would let the write lose, so it must not stand here.
                     return Err(Error::Unappliable("its stamp is older than a row's".into()));
                 }
-                let since = versions.life.since;
-                if effect.op == Op::Update && since != stamp && since != HlcTimestamp::default() {
+                if effect.op == Op::Update
+                    && let since = self.versions.since(&key, versions)?
+                    && since != stamp
+                    && since != HlcTimestamp::default()
+                {
                     let last = deps.entry(since.origin).or_insert(since);
                     *last = since.max(*last);
                 }

@@ -76,6 +76,11 @@ impl Sorted {
         Self { chunks, places }
     }
 
+    /// How many entries are left.
+    pub fn count(&self) -> usize {
+        self.places.len()
+    }
+
     /// The key and encoded versions here, or `None` past the end.
     pub fn entry(&self) -> Option<(&[u8], &[u8])> {
         let &(chunk, offset) = self.places.last()?;

@@ -114,7 +114,9 @@ def main() -> int:
     figures = json.loads(report.read_text())["figures"]
     lag, ack = figures["lag"]["ms"], figures["writes"]["plain_ack_ms"]
     cores = pins.split(",")[0]
-    times = f"lag {lag['p50']:.0f}/{lag['p99']:.0f} ack {ack['p50']:.0f}/{ack['p99']:.0f}"
+    times = (
+        f"lag {lag['p50']:.0f}/{lag['p99']:.0f} ack {ack['p50']:.0f}/{ack['p99']:.0f}"
+    )
     print(f"{shape} on {cores} at {rate}: {times}, {seen}")
     return 0
 

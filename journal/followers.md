@@ -110,6 +110,8 @@ That new case then failed in CI, and the check was wrong. A follower that had be
 
 Working that out exposed a real fault. The mark counted batches, and a follower that caught up from an old image counted on from there. A second, later image could then have the higher count and the older rows, and answered at once. Now a copy takes a new random id whenever it has had to catch up.
 
+The test of a stalled follower once found that it had received 30 of the 40 MB written. We blamed patches from the log, wrongly. In 24 runs, `ss` showed up to 17 MB waiting in one socket of the stand-in fleet's relay, and 8 MB more in two others. That kernel lets a receive buffer grow to 32 MB. The follower had only read what was sent before its upstream could see the stall, which was 26 MB in one run and 1 MB in 20. The relay now fixes its buffer's size, and the test is unchanged.
+
 ## What is left
 
 - **1,000 followers miss their aims.** First put the light followers on another machine, to learn how much of that is the benchmark. Then pace the handshakes.

@@ -13,8 +13,13 @@ use std::{
 };
 
 use meshrow_net::shaping::REFRESH;
+use rustix::net::sockopt::set_socket_recv_buffer_size;
 
 use crate::{files::Files, layout::Seat, network, ports::loopback};
+
+/// Left to itself, Linux lets a busy socket take in 32 MB, which would hide a stalled follower from
+/// its upstream. A real link holds little.
+const RECEIVE_BYTES: usize = 1 << 20;
 
 pub(crate) struct Relay {
     address: SocketAddr,
@@ -67,6 +72,7 @@ impl Way {
     fn carry(&self, near: &TcpStream) -> io::Result<()> {
         self.wait_while_cut();
         let far = &TcpStream::connect(loopback(self.ends[1].port))?;
+        set_socket_recv_buffer_size(far, RECEIVE_BYTES)?;
         thread::scope(|scope| {
             for (from, to) in [(near, far), (far, near)] {
                 scope.spawn(move || {

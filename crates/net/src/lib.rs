@@ -347,6 +347,12 @@ impl Transport {
         lock(&self.shared.verdict).take()
     }
 
+    /// The paths to other regions on which there is news since the last call, and whether each is clear: it
+    /// has no queue, and loses next to nothing. A path in use has news every 3 s, and at once when it stops being clear.
+    pub fn take_soundness(&self) -> impl Iterator<Item = (Address, bool)> + use<> {
+        self.shared.datagrams.take_soundness().into_iter()
+    }
+
     /// Names the bytes that this node's frames start with. Later sessions send them only once.
     pub fn set_prefix(&self, prefix: &[u8]) {
         self.shared.datagrams.set_prefix(prefix[..prefix.len().min(MAX_PREFIX)].to_vec());

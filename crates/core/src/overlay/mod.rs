@@ -172,6 +172,12 @@ impl Overlay {
         self.push.set_commit_time(time);
     }
 
+    /// What the transport has just seen of the path to a far peer. While that is clear, late answers only
+    /// show that one of the two nodes is busy, and missing batches that they took different ways.
+    pub fn set_clear(&mut self, now: Micros, peer: Address, is_clear: bool) {
+        self.push.set_clear(now, peer, is_clear);
+    }
+
     /// Whether this node is far behind with what it fetches for its region over a full link.
     pub fn set_behind(&mut self, is_behind: bool) {
         self.push.set_behind(is_behind);

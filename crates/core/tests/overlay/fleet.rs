@@ -30,6 +30,8 @@ pub struct Fleet {
     pub local_delay: Micros,
     /// When each write was made.
     pub writes: Vec<Micros>,
+    /// The fragments that have been sent from one region to another.
+    pub copies_abroad: usize,
     flying: BTreeMap<(Micros, u64), (usize, usize, Message)>,
     sent: u64,
 }
@@ -58,6 +60,7 @@ impl Fleet {
             cut,
             local_delay: MILLI,
             writes: vec![],
+            copies_abroad: 0,
             flying,
             sent: 0,
         };
@@ -161,6 +164,7 @@ impl Fleet {
                     + self.nodes[from].queue
                     + if local { self.local_delay } else { WAN_DELAY };
                 self.sent += 1;
+                self.copies_abroad += if local { 0 } else { message.fragments().len() };
                 self.nodes[from].copies_sent += message.fragments().len();
                 self.flying.insert((due, self.sent), (from, to, message));
             }

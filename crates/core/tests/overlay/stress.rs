@@ -6,7 +6,7 @@ use std::rc::Rc;
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_core::overlay::Relay;
 
-use crate::fleet::{Fleet, WAN_DELAY};
+use crate::fleet::{Fleet, WAN_DELAY, addr};
 use crate::push::{PROMPT, drive, with_role, worst_lag};
 
 /// Makes `count` writes in each millisecond of a second, and counts frames and copies afresh.
@@ -163,4 +163,43 @@ fn a_frequent_origin_that_has_stepped_down_leaves_its_copying_to_the_exits() {
     drive(&mut fleet, SECOND, |node| node == origin);
     // Each of 200 writes goes to three entries and three exits.
     assert!(fleet.nodes[origin].copies_sent <= 6 * 201, "{}", fleet.nodes[origin].copies_sent);
+}
+
+/// The copies of a write that enter the second region, once its nodes have answered late for a second.
+fn copies_after_late_answers(is_path_clear: bool) -> usize {
+    let mut fleet = Fleet::new(6, 2);
+    flood(&mut fleet, 1);
+    for (from, to) in (0..6).step_by(2).flat_map(|from| [1, 3, 5].map(|to| (from, to))) {
+        fleet.nodes[from].overlay.set_clear(fleet.now, addr(to), is_path_clear);
+        fleet.nodes[to].queue = 45 * MILLI;
+    }
+    flood(&mut fleet, 1);
+    fleet.nodes.iter_mut().for_each(|node| node.queue = 0);
+    fleet.run(500 * MILLI);
+    copies_abroad(&mut fleet, |fleet| fleet.write(0))
+}
+
+fn copies_abroad(fleet: &mut Fleet, write: impl FnOnce(&mut Fleet)) -> usize {
+    fleet.copies_abroad = 0;
+    write(fleet);
+    fleet.run(500 * MILLI);
+    fleet.copies_abroad
+}
+
+#[test]
+fn late_answers_stop_spare_copies_unless_the_transport_finds_the_path_clear() {
+    assert_eq!([false, true].map(|it| copies_after_late_answers(it) == 3), [false, true]);
+}
+
+#[test]
+fn a_burst_of_short_transactions_keeps_its_spare_copies_and_a_load_of_long_ones_does_not() {
+    let copies = [1000, 10_000].map(|bytes| {
+        copies_abroad(&mut Fleet::new(6, 2), |fleet| {
+            for _ in 0..30 {
+                (0..30_000 / bytes).for_each(|_| fleet.write_bytes(0, bytes));
+                fleet.run(30 * MILLI);
+            }
+        })
+    });
+    assert!(copies[0] == 3 * 900 && copies[1] < 2 * 90, "{copies:?}");
 }

@@ -20,6 +20,8 @@ const NO_COPIES: Duration = Duration::from_millis(50);
 const BLOATED: Duration = Duration::from_millis(200);
 /// How long a report on the queue counts. Spare copies get none while they are being dropped.
 const QUEUE_LIFE: Duration = Duration::from_millis(250);
+/// A path is clear again this long after that.
+const CLEARING: Duration = Duration::from_millis(500);
 /// Loss is averaged with a weight that halves after this many datagrams, or this long.
 const HALF_LIFE: (f32, f32) = (128.0, 4.0);
 /// A path with this much loss of its own is lossy, and counts so for this long. A thin stream's
@@ -99,7 +101,7 @@ impl Gauge {
             unqueued: Loss::default(),
             queue: Duration::ZERO,
             reported_at: now,
-            queued_until: now,
+            queued_until: now.checked_sub(CLEARING).unwrap_or(now),
             lossy_until: now,
             overwhelmed_until: now,
             round: (now, None),
@@ -211,6 +213,11 @@ impl Gauge {
     /// Whether the path itself holds its sender back, and has more than a short queue.
     pub fn is_full(&self, now: Instant) -> bool {
         self.rate().is_some() || !self.is_shorter_than(NO_COPIES, now)
+    }
+
+    /// Whether it has had no queue for a while, and loses next to nothing.
+    pub fn is_clear(&self, now: Instant) -> bool {
+        now >= self.queued_until + CLEARING && self.all.rate() <= LOSSY.0 && self.rate().is_none()
     }
 
     pub fn has_room_for_spares(&self, now: Instant) -> bool {

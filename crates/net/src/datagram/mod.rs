@@ -96,6 +96,8 @@ struct State {
     by_address: HashMap<Address, u16>,
     incoming: HashMap<u16, Incoming>,
     prefix: Vec<u8>,
+    /// See [`Datagrams::take_soundness`].
+    soundness: BTreeMap<Address, bool>,
     queue: Queue,
     probes_at: Option<Instant>,
     /// When sessions have repeats or waiting frames to send.
@@ -244,6 +246,11 @@ impl Datagrams {
         lock(&self.state).session_with(to).is_some_and(is_lossy)
     }
 
+    /// The far paths on which there is news since the last call, and whether each is clear.
+    pub fn take_soundness(&self) -> BTreeMap<Address, bool> {
+        std::mem::take(&mut lock(&self.state).soundness)
+    }
+
     pub fn flush(&self) {
         self.flush_in(&mut lock(&self.state));
     }
@@ -368,7 +375,8 @@ impl State {
         let session = self.outgoing.get_mut(&id)?;
         let _span = tracing::trace_span!("path", peer = %session.to).entered();
         let outcome = act(session);
-        let Outgoing { socket, end, path, alarm, .. } = session;
+        let Outgoing { to, socket, end, path, alarm, .. } = session;
+        self.soundness.extend(end.is_clear.take().map(|is_clear| (*to, is_clear)));
         for packet in end.out.drain(..) {
             self.queue.push(*socket, packet, path.as_ref(), now, tally);
         }
@@ -467,6 +475,7 @@ impl Drop for Session<'_> {
             state.incoming.remove(&self.id);
         } else if let Some(session) = state.outgoing.remove(&self.id) {
             state.by_address.remove(&session.to);
+            state.soundness.remove(&session.to);
             session.alarm.into_iter().for_each(|at| _ = state.alarms.remove(&(at, self.id)));
         }
     }

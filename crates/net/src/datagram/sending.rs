@@ -76,6 +76,8 @@ pub(super) struct Sending {
     pub gauge: Gauge,
     /// Encrypted datagrams, for the caller to take.
     pub out: Vec<Vec<u8>>,
+    /// Whether a far path has just proved clear or failed to, for the caller to take.
+    pub is_clear: Option<bool>,
     /// The name that reports bring back.
     own_id: u16,
     peer_id: u16,
@@ -102,6 +104,7 @@ impl Sending {
             window: Window::new(now),
             gauge: Gauge::new(now),
             out: Vec::new(),
+            is_clear: None,
             own_id,
             peer_id,
             is_far,
@@ -195,6 +198,9 @@ impl Sending {
 
     fn send_probe(&mut self, is_full: bool, now: Instant) {
         self.window.probe(now);
+        if self.is_far && self.window.is_in_doubt() {
+            self.is_clear = Some(false);
+        }
         self.send_request(if is_full { MAX_PACKET } else { 0 }, now);
     }
 
@@ -215,6 +221,7 @@ impl Sending {
         self.is_stamped = report.queue.is_some();
         let Some(sample) = self.window.on_report(&report, now) else { return Some(()) };
         self.gauge.add(sample, now);
+        self.is_clear = self.is_far.then(|| self.is_stamped && self.gauge.is_clear(now));
         let is_lossy = self.is_stamped && self.gauge.is_lossy();
         if !std::mem::replace(&mut self.window.is_lossy, is_lossy) && is_lossy {
             self.window.is_proven = false;

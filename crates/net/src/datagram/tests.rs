@@ -53,6 +53,8 @@ struct Outcome {
     times: Vec<Duration>,
     /// Those that were sent, lost or not.
     datagrams: usize,
+    /// The milliseconds in which the path was last said to be clear.
+    clear: usize,
 }
 
 impl Outcome {
@@ -109,6 +111,7 @@ fn run(flows: &[Flow], delay: Duration, mut link: Link, mut back: Link) -> Vec<O
                 outcomes[at].offered += counted;
                 outcomes[at].diverted += counted * usize::from(fate == Fate::Diverted);
             }
+            outcomes[at].clear += counted * usize::from(sending.is_clear == Some(true));
             outcomes[at].datagrams += counted * sending.out.len();
             launched.extend(sending.out.drain(..).map(|packet| (at, false, packet)));
         }
@@ -136,6 +139,14 @@ fn a_clear_path_sends_each_frame_once() {
     let outcome = run_one(writes(1000.0, 1200), 25 * MILLI, lossy(0), lossy(0));
     assert_eq!(outcome.times, vec![25 * MILLI; 30_000]);
     assert!(outcome.datagrams <= 30_002, "{}", outcome.datagrams);
+}
+
+#[test]
+fn a_path_is_said_to_be_clear_unless_it_queues_loses_much_or_is_cut() {
+    let clear = |link| run_one(writes(300.0, 600), 45 * MILLI, link, lossy(0)).clear;
+    assert_eq!(clear(lossy(0)), 30_000);
+    assert!(clear(lossy(1)) > 27_000);
+    assert_eq!([lossy(20), lossy(100), thin(150e3, 100 * MILLI)].map(clear), [0; 3]);
 }
 
 #[test]

@@ -206,6 +206,11 @@ impl Host {
                 _ => {}
             }
         }
+        if let Some(running) = &mut self.running {
+            for (peer, is_clear) in self.transport.take_soundness() {
+                running.engine.set_clear(self.clock.steady(), peer, is_clear);
+            }
+        }
         self.feed(match event {
             meshrow_net::Event::Frame { from, bytes, .. } => Event::Frame { from, frame: bytes },
             meshrow_net::Event::Unreachable(peer) => Event::Unreachable(peer),

@@ -37,5 +37,6 @@ mod stage;
 mod stops;
 mod summaries;
 mod terms;
+mod thin_links;
 mod voter_links;
 mod voters;

@@ -11,7 +11,7 @@ use crate::engine::node::Circle;
 use crate::engine::node::Outbox;
 use crate::engine::sync::fetchers::Fetchers;
 use crate::engine::sync::planner::{Answer, Planner};
-use crate::engine::sync::pulls::Pulls;
+use crate::engine::sync::pulls::{Crossing, Pulls};
 use crate::engine::sync::views::{MAX_VIEWS, VIEW_LIFE, View, Views, by_distance};
 use crate::engine::{Lane, MAX_PUSHED_TXN_BYTES, Want};
 use crate::fleet_state::FleetState;
@@ -260,11 +260,14 @@ impl AntiEntropy {
         part: &Pulled,
         around: &Surroundings,
     ) -> bool {
-        let Some(answer) = self.pulls.on_part(now, from, part) else { return false };
+        let Some((answer, unserved)) = self.pulls.on_part(now, from, part) else { return false };
         let Answer { ref wants, rest, link, .. } = answer;
         self.scan_by(now);
         // A peer that has no place for this node says what it has left, and sends none of it.
         let leaves_more = matches!(rest, Rest::More(_)) && link.bytes > 0;
+        if let Some(unserved) = unserved.filter(|_| leaves_more) {
+            self.fetchers.on_full_answer(now, wants, &unserved);
+        }
         if let Some(view) = self.views.get_mut(&from) {
             view.feeding = leaves_more;
             if leaves_more {
@@ -570,7 +573,7 @@ impl AntiEntropy {
         let gap = inbox.first_gap(origin, until);
         let known = (origin, (until < u64::MAX).then_some(gap));
         let is_left = self.is_snapshot_running() && gap > SHORT_GAP
-            || self.fetchers.is_streaming(now, inbox.admitted(), known);
+            || self.fetchers.is_streaming(now, inbox, known);
         match is_left || self.pulls.asks_for(origin) {
             true => Vec::new(),
             false => inbox.wants(now, origin, until, needs),
@@ -599,7 +602,8 @@ impl AntiEntropy {
             wants.extend(ranges.into_iter().filter(is_free).take(1 + later));
             later -= (wants.len() - before).saturating_sub(1);
         }
-        if !wants.is_empty() {
+        let (hogs, others) = wants.into_iter().partition(|it| self.fetchers.is_hog(it.origin));
+        for wants in [others, hogs].into_iter().filter(|it: &Vec<_>| !it.is_empty()) {
             self.send_pull(now, peer, wants, around, out);
         }
     }
@@ -614,10 +618,15 @@ impl AntiEntropy {
     ) -> u64 {
         let resume = wants.iter().flat_map(|want| around.inbox.partly_here(want)).collect();
         let request = self.rng.u64(..1 << 28);
-        let budget_bytes = self.pulls.begin(now, request, peer, wants.clone());
         let is_far_off =
             |it: &Want| self.fetchers.is_behind_full_link(now, around.inbox.admitted(), it.origin);
         let yields = !self.home.contains(&peer) && wants.iter().any(is_far_off);
+        let way = match yields {
+            true if self.fetchers.passes_hogs(&wants) => Crossing::Passing,
+            true => Crossing::Yielding,
+            false => Crossing::Free,
+        };
+        let budget_bytes = self.pulls.begin(now, request, peer, wants.clone(), way);
         let manner = Manner { yields, without_rows: around.is_bare };
         let pull = Pull { request, wants, resume, budget_bytes, manner };
         out.send_on(Lane::Datagram, peer, Message::Pull(pull));

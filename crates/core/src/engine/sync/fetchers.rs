@@ -2,8 +2,12 @@
 //!
 //! The entry that is told of such a link is its region's *fetcher*. It alone pulls the writes of the
 //! region at the other end, and passes them on. Nor is anything pulled that is still being pushed.
+//!
+//! An answer follows its log's order, so one origin's backlog would keep all later writes out of it.
+//! Such an origin is a *hog*. The others are pulled apart from it, and in answers so short that they need
+//! not wait behind it in the bulk lane.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 
@@ -23,6 +27,11 @@ const PATIENCE: Micros = 20 * SECOND;
 const ASK_GAP: Micros = 400 * MILLI;
 /// A stream of pushes is taken to go on for this long after each, and for longer over a full link.
 const STREAMING: [Micros; 2] = [600 * MILLI, 2 * SECOND];
+/// Or for this long, if they are short and later ones have passed them. The gap has then most likely been
+/// withheld or lost.
+const PASSED: Micros = 150 * MILLI;
+/// An origin stays a hog for this long after it has last filled an answer.
+const HOGGING: Micros = 10 * SECOND;
 /// Even a few transactions of this size are not worth bringing twice.
 const LONG_BYTES: u32 = 16 << 10;
 
@@ -37,6 +46,8 @@ pub struct Fetchers {
     ask_at: Micros,
     /// When a push last followed on from what is here, and whether it was long. Nothing depends on its order.
     streams: HashMap<OriginId, (Micros, bool)>,
+    /// Until when each counts as one.
+    hogs: BTreeMap<OriginId, Micros>,
 }
 
 fn region_of(held: &FleetState, origin: OriginId) -> Option<&str> {
@@ -100,23 +111,48 @@ impl Fetchers {
     pub fn on_pushed(&mut self, now: Micros, fragment: &Fragment, inbox: &Inbox) {
         let (id, is_long) = (fragment.id, fragment.total > LONG_BYTES);
         // On a sound link, a fragment that is missing has been lost.
-        let counts =
-            fragment.count() == 1 || self.is_behind_full_link(now, inbox.admitted(), id.origin);
+        let is_far_off = is_long && self.is_behind_full_link(now, inbox.admitted(), id.origin);
+        if is_far_off {
+            self.hogs.insert(id.origin, now + HOGGING);
+        }
+        let counts = fragment.count() == 1 || is_far_off;
         if counts && id.version <= inbox.admitted().version(id.origin) + 1 {
             self.streams.insert(id.origin, (now, is_long));
         }
+    }
+
+    /// An answer over a full link has ended with more to come, and brought nothing of the `unserved`.
+    pub fn on_full_answer(&mut self, now: Micros, wants: &[Want], unserved: &BTreeSet<OriginId>) {
+        for origin in wants.iter().map(|want| want.origin) {
+            if unserved.contains(&origin) {
+                self.hogs.remove(&origin);
+            } else if !unserved.is_empty() || self.hogs.contains_key(&origin) {
+                self.hogs.insert(origin, now + HOGGING);
+            }
+        }
+    }
+
+    /// Whether a pull over a full link should pass those of hogs.
+    pub fn passes_hogs(&self, wants: &[Want]) -> bool {
+        !self.hogs.is_empty() && !wants.iter().any(|want| self.is_hog(want.origin))
+    }
+
+    pub fn is_hog(&self, origin: OriginId) -> bool {
+        self.hogs.contains_key(&origin)
     }
 
     /// Whether pushes are still working their way through a gap of so many versions, if that is known.
     pub fn is_streaming(
         &self,
         now: Micros,
-        held: &FleetState,
+        inbox: &Inbox,
         (origin, gap): (OriginId, Option<u64>),
     ) -> bool {
         self.streams.get(&origin).is_some_and(|&(at, is_long)| {
-            (is_long || gap > Some(SHORT_GAP))
-                && now < at + STREAMING[usize::from(self.is_behind_full_link(now, held, origin))]
+            let is_passed = !is_long && inbox.has_gap(origin);
+            let is_far_off = self.is_behind_full_link(now, inbox.admitted(), origin);
+            let span = if is_passed { PASSED } else { STREAMING[usize::from(is_far_off)] };
+            (is_long || gap > Some(SHORT_GAP)) && now < at + span
         })
     }
 
@@ -124,6 +160,7 @@ impl Fetchers {
         self.by_region.retain(|_, (_, until)| now < *until);
         self.overloaded.retain(|_, until| now < *until);
         self.streams.retain(|_, (at, _)| now < *at + STREAMING[1]);
+        self.hogs.retain(|_, until| now < *until);
         if self.by_region.is_empty() {
             self.left.clear();
         }

@@ -9,7 +9,7 @@ use crate::engine::Want;
 use crate::engine::delivery::inbox::OVERHEAD_BYTES;
 use crate::engine::sync::forecast::Speed;
 use crate::engine::sync::planner::Answer;
-use crate::engine::sync::serve::MAX_PULL_BYTES;
+use crate::engine::sync::serve::{MAX_PULL_BYTES, PASSING_BYTES};
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND};
 use crate::wire::{Pulled, Rest};
 
@@ -31,6 +31,16 @@ const LONGEST_FIRST_PATIENCE: Micros = 4 * SECOND;
 /// A later part gets four times the longest wait for one in this pull or the last, within these
 /// bounds. The upper one is also how long a pull is remembered after it is given up.
 const PATIENCE: (Micros, Micros) = (3 * SECOND, 12 * SECOND);
+
+/// How an answer shares its link.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Crossing {
+    Free,
+    /// The link is full, and the answer takes the room that pushes leave.
+    Yielding,
+    /// It is full of other origins' backlog, which a short answer passes.
+    Passing,
+}
 
 #[derive(Debug)]
 pub struct Pulls {
@@ -68,7 +78,11 @@ struct Outstanding {
     fragments: u64,
     /// What else its peer has sent of transactions since the first part. The answer has queued with that.
     beside_bytes: u64,
+    unserved: Unserved,
 }
+
+/// The origins of which an answer has brought nothing, if it crosses a full link.
+type Unserved = Option<BTreeSet<OriginId>>;
 
 impl Outstanding {
     fn expires(&self) -> Micros {
@@ -121,10 +135,19 @@ impl Pulls {
     }
 
     /// Records a pull, and returns its budget in bytes.
-    pub fn begin(&mut self, now: Micros, request: u64, peer: Address, wants: Vec<Want>) -> u32 {
-        let is_main = !self.awaited().any(|pull| pull.is_main);
+    pub fn begin(
+        &mut self,
+        now: Micros,
+        request: u64,
+        peer: Address,
+        wants: Vec<Want>,
+        way: Crossing,
+    ) -> u32 {
+        let is_main = way != Crossing::Passing && !self.awaited().any(|pull| pull.is_main);
         self.asked.extend(wants.iter().map(|want| want.origin));
         let pull = Outstanding {
+            unserved: (way != Crossing::Free)
+                .then(|| wants.iter().map(|want| want.origin).collect()),
             peer,
             wants,
             is_main,
@@ -142,7 +165,11 @@ impl Pulls {
         if self.by_request.insert(request, pull).is_some() {
             self.list_asked();
         }
-        let budget = if is_main { self.budget } else { self.budget.min(FIRST_BUDGET) };
+        let budget = match way {
+            Crossing::Passing => PASSING_BYTES,
+            _ if is_main => self.budget,
+            _ => self.budget.min(FIRST_BUDGET),
+        };
         if self.silences >= PROBING.0 { PROBING.1 } else { budget }
     }
 
@@ -153,7 +180,12 @@ impl Pulls {
     }
 
     /// Returns the answer after its last part.
-    pub fn on_part(&mut self, now: Micros, from: Address, part: &Pulled) -> Option<Answer> {
+    pub fn on_part(
+        &mut self,
+        now: Micros,
+        from: Address,
+        part: &Pulled,
+    ) -> Option<(Answer, Unserved)> {
         let pull = self.by_request.get_mut(&part.request).filter(|pull| pull.peer == from)?;
         let wait = now - pull.heard_at;
         if pull.longest_wait.is_none() {
@@ -172,6 +204,9 @@ impl Pulls {
         let patience = self.patience.max(round_trips);
         (pull.heard_at, pull.patience, pull.longest_wait) = (now, patience, Some(longest));
         pull.bytes += part.fragments.iter().map(|fragment| fragment.data.len() as u64).sum::<u64>();
+        if let Some(unserved) = &mut pull.unserved {
+            part.fragments.iter().for_each(|it| _ = unserved.remove(&it.id.origin));
+        }
         pull.is_long = part.is_long;
         pull.fragments += part.fragments.len() as u64;
         self.gained_at = part.is_long.then_some(now).or(self.gained_at);
@@ -193,7 +228,7 @@ impl Pulls {
         }
         let beside_bytes = if part.is_long { pull.beside_bytes } else { 0 };
         let link = Speed { bytes: pull.bytes + beside_bytes, time: now - pull.begun_at };
-        Some(Answer { from, wants: pull.wants, rest, link, is_long: part.is_long })
+        Some((Answer { from, wants: pull.wants, rest, link, is_long: part.is_long }, pull.unserved))
     }
 
     pub fn on_unreachable(&mut self, peer: Address) {
@@ -232,7 +267,7 @@ mod tests {
         let (mut state, mut now) = (Pulls::default(), 0);
         let peer = Address::from(([127, 0, 0, 1], 1));
         let pull = |(request, waits): (u64, &&[Micros])| {
-            state.begin(now, request, peer, Vec::new());
+            state.begin(now, request, peer, Vec::new(), Crossing::Free);
             let mut was_given_up = false;
             for (index, wait) in waits.iter().enumerate() {
                 now += wait;

@@ -18,6 +18,8 @@ pub const MAX_PULL_BYTES: u32 = 4 << 20;
 const PROMPT_BYTES: usize = 4 << 10;
 /// The parts of an answer over a full link. One part is enough for a gap that live writes wait behind.
 const YIELDING_PART_BYTES: usize = 16 << 10;
+/// An asker there that wants no more than this gets it in one part, which passes the bulk lane.
+pub const PASSING_BYTES: u32 = 48 << 10;
 /// Pulls beyond this many at once get an empty answer, and their senders go elsewhere.
 const MAX_SERVING: usize = 128;
 /// So do those that lack more than this while other peers are being fed: see [`Feeds`].
@@ -212,7 +214,10 @@ fn lacked_fragments(txn: &Txn, listed: Option<&Vec<Range<u32>>>) -> impl Iterato
 fn answer(to: Address, pull: &Pull, fragments: Vec<Fragment>, rest: Rest, out: &mut Outbox) {
     let bytes: usize = fragments.iter().map(|fragment| fragment.data.len()).sum();
     // Over a full link, short parts show the asker that the answer is still coming.
-    let part_room = if pull.manner.yields { YIELDING_PART_BYTES } else { FRAGMENT_BYTES };
+    let part_room = match pull.manner.yields {
+        true if pull.budget_bytes > PASSING_BYTES => YIELDING_PART_BYTES,
+        _ => FRAGMENT_BYTES,
+    };
     // An answer of one part needs no order, and a stream would stall on a lossy link.
     let lane = if bytes > part_room { Lane::Bulk } else { Lane::Datagram };
     let (request, is_long) = (pull.request, bytes > MAX_ARREARS_BYTES);

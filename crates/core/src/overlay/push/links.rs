@@ -60,6 +60,8 @@ const LONGEST_BACKLOG: Micros = 4 * SECOND;
 const BULK_ASK: u32 = 1 << 31;
 /// How long a link is distrusted once it works again: at first, and at most.
 const DISTRUST: (Micros, Micros) = (4 * SECOND, 256 * SECOND);
+/// How long the transport's word for a path counts.
+const CLEAR: Micros = 4 * SECOND;
 /// Timers fall on this grid, so that many share one wake-up.
 const GRID: Micros = 20 * MILLI;
 
@@ -124,6 +126,8 @@ struct Link<T> {
     is_missed: bool,
     /// When it will be taken to work one way, unless it answers or breaks.
     one_way_at: Option<Micros>,
+    /// Until when the transport vouches that the path is not full.
+    clear_until: Micros,
     /// Until when a late answer counts.
     jammed_until: Micros,
     /// When what it was given while jammed will have trickled through.
@@ -159,6 +163,7 @@ impl<T> Default for Link<T> {
             unanswered_since: None,
             is_missed: false,
             one_way_at: None,
+            clear_until: 0,
             jammed_until: 0,
             trickles_until: 0,
             sending: Sending::default(),
@@ -486,7 +491,9 @@ impl<T: Clone> Links<T> {
         let shown_by = numbers.last().filter(|it| link.sending.is_news(**it));
         let sent = shown_by.and_then(|it| link.sending.sent_at(it.wrapping_add(1)));
         let sent = sent.filter(|at| *at >= link.answered_up_to);
-        self.rooms.each(link.ways, |room| room.on_missed(now, news, sent.map(|at| now - at)));
+        if now >= link.clear_until {
+            self.rooms.each(link.ways, |room| room.on_missed(now, news, sent.map(|at| now - at)));
+        }
         for &number in numbers {
             // What a full link has dropped, it would drop again.
             if let Some((duty, batch)) =
@@ -536,7 +543,8 @@ impl<T: Clone> Links<T> {
         }
         link.answered_up_to = asked_at;
         // What a full link does not drop, it delays.
-        let is_late = sample > link.quickest.saturating_add(QUEUED);
+        let on_path = if now < link.clear_until { sample.min(link.quickest) } else { sample };
+        let is_late = on_path > link.quickest.saturating_add(QUEUED);
         // A peer that only stood still answers the earliest asks first, and a full link loses asks too.
         let lost_asks = link.asks.iter().take_while(|at| **at < asked_at).count();
         let was_out = link.doubted
@@ -553,11 +561,11 @@ impl<T: Clone> Links<T> {
             self.rooms.each(link.ways, |room| room.on_return(now));
         }
         self.rooms.each(link.ways, |room| {
-            room.on_answer(now, sample);
+            room.on_answer(now, on_path);
             room.on_progress(now, is_behind);
         });
         link.quickest = link.quickest.min(sample);
-        let queue = sample - link.quickest;
+        let queue = on_path - link.quickest;
         (link.answered, link.doubted, link.awaited, link.offer) = (true, false, None, offer);
         link.tick_millis = tick_millis;
         link.late_since = link.late_since.or(Some(now)).filter(|_| queue > QUEUED);
@@ -581,6 +589,11 @@ impl<T: Clone> Links<T> {
     /// Takes a link for silent until its peer answers an ask or a ping.
     pub fn miss(&mut self, addr: Address) {
         self.links.entry(addr).or_default().is_missed = true;
+    }
+
+    pub fn set_clear(&mut self, now: Micros, addr: Address, is_clear: bool) {
+        let until = if is_clear { now + CLEAR } else { 0 };
+        self.links.entry(addr).and_modify(|link| link.clear_until = until);
     }
 
     pub fn on_pong(&mut self, from: Address) {

@@ -207,6 +207,10 @@ impl Push {
         self.links.is_behind = is_behind;
     }
 
+    pub fn set_clear(&mut self, now: Micros, peer: Address, is_clear: bool) {
+        self.links.set_clear(now, peer, is_clear);
+    }
+
     pub fn set_commit_time(&mut self, time: Micros) {
         self.links.tick_millis = (tick_for(time) / MILLI) as u8;
     }

@@ -13,6 +13,9 @@ const SPAN: Micros = SECOND;
 const HEAVY: u64 = 192 << 10;
 /// The same for spare copies.
 const HEAVY_SPARE: u64 = 64 << 10;
+/// The same for short transactions, which come no faster than clients can make them. A burst of those keeps
+/// its spare copies, and does not wait for the bulk lane to be dialled.
+const HEAVY_SHORT: u64 = 3 << 20;
 
 #[derive(Default)]
 pub struct Weights(HashMap<(OriginId, Plane), (Micros, u64)>);
@@ -36,7 +39,10 @@ impl Weights {
             return [Some(batch), None];
         }
         let limit = if plane == Plane::First || is_large(&batch) { HEAVY } else { HEAVY_SPARE };
-        divide(&batch, |it| is_bulk(&batch) || self.of(now, plane, it) > limit)
+        let limit_of = |it: &Fragment| {
+            if it.total as usize > DATAGRAM_BATCH_BYTES { limit } else { HEAVY_SHORT }
+        };
+        divide(&batch, |it| is_bulk(&batch) || self.of(now, plane, it) > limit_of(it))
     }
 
     pub fn forget_idle(&mut self, now: Micros) {

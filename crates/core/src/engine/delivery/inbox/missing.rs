@@ -108,6 +108,11 @@ impl Inbox {
         self.queues.get(&origin)?.versions(0).next_back()
     }
 
+    /// Whether versions of `origin` wait here, and not the one that must come next.
+    pub fn has_gap(&self, origin: OriginId) -> bool {
+        self.newest_waiting(origin).is_some_and(|newest| self.first_gap(origin, newest) > 0)
+    }
+
     /// How many versions of an origin, up to `until`, must come before any that waits here.
     pub fn first_gap(&self, origin: OriginId, until: u64) -> u64 {
         let (held, queue) = (self.admitted.version(origin), self.queues.get(&origin));

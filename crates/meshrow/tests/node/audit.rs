@@ -167,6 +167,28 @@ fn a_refusal_outlasts_a_write_to_the_row_that_caused_it() {
 }
 
 #[test]
+fn no_log_has_a_key_or_value_of_the_rows_that_differ_or_that_a_choice_replaces() {
+    let fleet = TestFleet::up(2, 1);
+    fleet
+        .n(0)
+        .write("INSERT INTO items VALUES (7070707070, 'private'), (7070707071, 'private')")
+        .ok();
+    fleet.converge();
+    damage(
+        &fleet,
+        &[1],
+        "DELETE FROM items WHERE id = 7070707070; UPDATE items SET value = 'privately'",
+    );
+    await_refusals(&fleet, &[0, 1]);
+    choose(&fleet.n(0), "n0");
+    for node in fleet.nodes().unwrap() {
+        let log = std::fs::read_to_string(node.log).unwrap();
+        assert!(log.contains("rows of items differ"), "{log}");
+        assert!(!log.contains("707070707") && !log.contains("private"), "{log}");
+    }
+}
+
+#[test]
 fn a_file_with_no_saved_place_is_compared_at_once() {
     let fleet = filled(3, MANY);
     damage(&fleet, &[1], &format!("DELETE FROM items WHERE id = {MANY}"));

@@ -430,6 +430,30 @@ fn a_node_that_has_lost_its_keys_with_a_damaged_file_runs_none_again() {
 }
 
 #[test]
+fn a_key_with_a_flipped_bit_neither_runs_again_nor_passes_for_the_key_that_it_has_become() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, path) = (fleet.n(2), dir(&fleet, "n2").join("data.db"));
+    node.write_keyed("order-2", STRICT, ADD).ok();
+    write_until_both_logs_are_cut(&fleet, [2, 0]);
+    fleet.converge();
+    let rows = node.rows("SELECT * FROM items");
+    fleet.stop("n2").unwrap();
+    let mut file = fs::read(&path).unwrap();
+    let places = Vec::from_iter((0..file.len()).filter(|at| file[*at..].starts_with(b"order-2")));
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| file[at + 6] = b'3');
+    fs::write(path, file).unwrap();
+    fleet.start("n2").unwrap();
+    for key in ["order-2", "order-3"] {
+        let retry = || node.write_keyed(key, "", ADD).status;
+        eventually("it has recovered", || !matches!(retry(), 0 | 500 | 503));
+        assert_unjudged(&node, key);
+    }
+    assert_eq!(node.rows("SELECT * FROM items"), rows);
+    node.write_keyed(&new_key(), "", RAISE).ok();
+}
+
+#[test]
 fn an_old_copy_of_a_directory_runs_no_key_again_after_its_peers_have_cut_their_logs() {
     // A snapshot of a larger file carries only the changes.
     for megabytes in [0, 60] {

@@ -4,6 +4,7 @@
 //! `MESHROW_PREVIOUS` must name. `.ci/run` builds it. Stopped fleets of all releases come from
 //! `fixtures/`.
 
+mod boots;
 mod forks;
 mod halted;
 #[allow(dead_code)]

@@ -63,6 +63,17 @@ impl Mixed {
         indexes.iter().for_each(|index| self.nodes[*index].await_health());
     }
 
+    /// Kills these nodes, and removes their marks as a boot does.
+    pub fn cut_power(&self, indexes: &[usize]) {
+        let members = Vec::from_iter(indexes.iter().map(|it| self.nodes[*it].status()));
+        let names = Vec::from_iter(indexes.iter().map(|index| format!("n{index}")));
+        self.fleet.kill(&names.join(",")).unwrap();
+        let user = rustix::process::geteuid().as_raw();
+        for member in members.iter().map(|it| it["member"].as_str().unwrap()) {
+            std::fs::remove_file(format!("/dev/shm/meshrow-{user}-{member}")).unwrap();
+        }
+    }
+
     /// Does not wait for the node.
     pub fn wipe(&self, index: usize, binary: impl AsRef<Path>) {
         point(&self.program, binary.as_ref());

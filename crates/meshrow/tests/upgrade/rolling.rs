@@ -81,17 +81,11 @@ fn a_fleet_of_the_previous_release_serves_after_boots_and_power_cuts_throughout_
     let mixed = Mixed::up(3, 1);
     let nodes = &mixed.nodes;
     let members: Vec<_> = nodes.iter().map(|node| node.status()["member"].clone()).collect();
-    let cut_power = |index: usize| {
-        mixed.fleet.kill(&format!("n{index}")).unwrap();
-        let (user, member) =
-            (rustix::process::geteuid().as_raw(), members[index].as_str().unwrap());
-        std::fs::remove_file(format!("/dev/shm/meshrow-{user}-{member}")).unwrap();
-    };
     for index in (0..3).rev() {
-        cut_power(index);
+        mixed.cut_power(&[index]);
         mixed.launch(index, BINARY);
         nodes[index].await_health();
-        (0..3).for_each(cut_power);
+        mixed.cut_power(&[0, 1, 2]);
         for (at, node) in nodes.iter().enumerate() {
             mixed.launch(at, if at >= index { BINARY.into() } else { previous() });
             eventually("it listens", || matches!(node.get("/v1/health").status, 200 | 503));

@@ -97,6 +97,22 @@ fn nodes_show_a_large_transaction_together_but_wait_little_for_one_that_dies() {
     });
 }
 
+#[test]
+fn a_node_shows_a_large_transaction_before_a_stalled_one_only_after_waiting_a_second() {
+    play((6, 2), 100 * MB as u64, |world| {
+        world.settings.inflates_small_writes = false;
+        let mut stalls = 0;
+        while stalls < 8 {
+            let [early, late] = shown_at(world, false)?;
+            let (first, last) = (early.min(late), early.max(late));
+            let is_together = last - first < 150 * MILLI;
+            assert!(first > 0 && (is_together || first >= SECOND), "{early} and {late} µs");
+            stalls += u32::from(last > 900 * MILLI);
+        }
+        Ok(())
+    });
+}
+
 /// Some of the third node's writes count as large here, so they cannot pass the one that is kept back.
 #[test]
 fn a_node_keeps_no_large_transaction_back_while_another_origins_rows_wait_for_it() {

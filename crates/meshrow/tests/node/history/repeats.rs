@@ -61,6 +61,30 @@ fn repeats_put_back_the_edits_of_members_that_return_one_after_the_other() {
 }
 
 #[test]
+fn a_repeat_keeps_and_lists_a_deleted_row_that_was_edited_after_it_came_back() {
+    let fleet = TestFleet::up(4, 1);
+    let (node, editor) = (fleet.n(0), fleet.n(3));
+    node.write("INSERT INTO items VALUES (1, 'old'), (2, 'old')").ok();
+    fleet.converge();
+    fleet.partition("n2").and_then(|_| fleet.partition("n1")).unwrap();
+    fleet.n(1).write("DELETE FROM items").ok();
+    let token = stamp(node.write("DELETE FROM items"));
+    editor.rows_after(&token, "SELECT 1");
+    std::thread::scope(|scope| {
+        scope.spawn(|| force(&node, &token).ok());
+        // It comes as soon after the undo as it can.
+        let edit = || editor.write("UPDATE items SET value = 'edited' WHERE id = 1").ok();
+        eventually("it is edited", || (0..100).any(|_| edit()["results"][0]["rows_affected"] == 1));
+    });
+    fleet.n(2).write("UPDATE items SET value = 'later'").ok();
+    fleet.heal().unwrap();
+    fleet.converge();
+    let reply = repeat(&node, &token, 0);
+    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "later"]]), "{reply}");
+    assert_eq!(reply["left"][0]["key"], json!([1]), "{reply}");
+}
+
+#[test]
 fn a_repeat_puts_back_an_edit_that_two_undos_overwrote_and_names_its_write() {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(0);

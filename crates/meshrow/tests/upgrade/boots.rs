@@ -124,8 +124,8 @@ fn an_image_waits_beside_voters_that_are_not_upgraded_and_have_been_fresh_since_
         eventually("it is fresh", || node.status()["stale_seconds"].is_number());
     }
     mixed.nodes[3].write_with(STRICT, "INSERT INTO items VALUES (1, 1)").ok();
-    mixed.fleet.partition("n3,n4").unwrap();
     boot(&mixed, 1, previous()).await_health();
+    mixed.fleet.partition("n3,n4").unwrap();
     roll_back(&mixed, BINARY, |node| _ = node.write_with(STRICT, "DELETE FROM items").ok());
     mixed.fleet.kill("n0,n1").and_then(|_| mixed.fleet.heal()).unwrap();
     assert_waits(boot(&mixed, 2, BINARY), 20);
@@ -201,6 +201,7 @@ fn booted_voters_serve_beside_a_moved_one_that_is_not_upgraded_once_that_is_trus
 #[ignore = "needs the previous release's program"]
 fn a_fleet_of_the_previous_release_is_upgraded_by_moving_each_node_in_turn() {
     let mixed = Mixed::up(3, 1);
+    let former = Vec::from_iter(mixed.nodes.iter().map(|it| it.status()["member"].clone()));
     let moved = [0, 1, 2].map(|index| {
         mixed.nodes[index].write(&format!("INSERT INTO items VALUES ({index}, 0)")).ok();
         mixed.cut_power(&[index]);
@@ -214,6 +215,12 @@ fn a_fleet_of_the_previous_release_is_upgraded_by_moving_each_node_in_turn() {
         assert!(voters.len() == 3 && voters.iter().any(|it| it["id"] == me), "{voters:?}");
         moved
     });
+    // Their originals may yet run the previous release somewhere.
+    assert_eq!(moved[0].http.status()["format"], 5);
+    for id in former {
+        let path = format!("/v1/members/{}/retire", id.as_str().unwrap());
+        eventually("it is retired", || moved[0].http.post(&path, "").status == 200);
+    }
     await_new_format(&mixed.nodes);
     for Moved { http, .. } in &moved {
         eventually("it has every row", || http.count() == 3);

@@ -106,7 +106,9 @@ fn a_node_shows_a_large_transaction_before_a_stalled_one_only_after_waiting_a_se
             let [early, late] = shown_at(world, false)?;
             let (first, last) = (early.min(late), early.max(late));
             let is_together = last - first < 150 * MILLI;
-            assert!(first > 0 && (is_together || first >= SECOND), "{early} and {late} µs");
+            // Those times count from up to 100 ms after the commit.
+            let has_waited = first >= SECOND - 100 * MILLI;
+            assert!(first > 0 && (is_together || has_waited), "{early} and {late} µs");
             stalls += u32::from(last > 900 * MILLI);
         }
         Ok(())

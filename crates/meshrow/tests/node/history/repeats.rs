@@ -7,7 +7,7 @@ use std::net::TcpStream;
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
-use super::{assert_prints, command, force, history, repeat, stamp, undo};
+use super::{assert_prints, command, each, force, history, repeat, stamp, undo};
 use crate::damage::write_until_the_log_is_cut;
 use crate::grants::{As, TAIL};
 use crate::harness::{Http, ITEMS, TestFleet, eventually};
@@ -61,7 +61,7 @@ fn repeats_put_back_the_edits_of_members_that_return_one_after_the_other() {
 }
 
 #[test]
-fn a_repeat_keeps_and_lists_a_deleted_row_that_was_edited_after_it_came_back() {
+fn a_repeat_deletes_and_lists_a_row_that_an_absent_member_had_deleted_though_it_was_edited_since() {
     let fleet = TestFleet::up(4, 1);
     let (node, editor) = (fleet.n(0), fleet.n(3));
     node.write("INSERT INTO items VALUES (1, 'old'), (2, 'old')").ok();
@@ -80,8 +80,8 @@ fn a_repeat_keeps_and_lists_a_deleted_row_that_was_edited_after_it_came_back() {
     fleet.heal().unwrap();
     fleet.converge();
     let reply = repeat(&node, &token, 0);
-    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "later"]]), "{reply}");
-    assert_eq!(reply["left"][0]["key"], json!([1]), "{reply}");
+    assert_eq!(node.rows("SELECT * FROM items"), json!([]), "{reply}");
+    assert_eq!(each(&reply["left"], "key"), json!([[1], [2]]), "{reply}");
 }
 
 #[test]

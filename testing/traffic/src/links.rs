@@ -1,5 +1,7 @@
 //! One node's connections and link, modelled on the real transport and on TCP.
 
+use std::iter::successors;
+
 use foldhash::HashMap;
 use meshrow_core::engine::{Lane, MAX_DATAGRAM_FRAME};
 use meshrow_core::ids::{MILLI, Micros, SECOND};
@@ -36,6 +38,8 @@ const DATAGRAM_OVERHEAD: usize = 21;
 /// On a path that loses this much, the transport copies a frame until it is no likelier than the second
 /// to be lost. Over a shorter round trip than the third, it does not.
 const COPIES: (f64, f64, Micros) = (0.025, 0.01, 20 * MILLI);
+/// So many repeats take longer than a datagram lives, and than a stream may stall.
+const TRIES: usize = 64;
 const MOST_COPIES: usize = 5;
 /// IPv4 and UDP.
 const DATAGRAM_HEADERS: usize = 28;
@@ -147,8 +151,11 @@ impl Links {
         let delay = script.delay(self.node, to);
         let stream = if lane == Lane::Bulk { lane } else { Lane::Live };
         let connection = self.connections.entry((to, stream)).or_default();
-        // What a short outage swallows goes again once a later packet has shown its loss.
-        let again_at = script.blink_ends(self.node, to, now).map(|end| end + 2 * delay + NOTICE);
+        // What a short outage swallows goes again once a later packet has shown its loss, and may
+        // then meet the next one.
+        let blink_ends = |at| script.blink_ends(self.node, to, at);
+        let again = |at: &Micros| blink_ends(*at).map(|end| end + 2 * delay + NOTICE);
+        let again_at = successors(again(&now), again).take(TRIES).last();
         let failure = match script.ails(to, now + delay) {
             _ if again_at.is_none() && script.is_cut(self.node, to, now) => Some(STALL),
             Some(Ailment::Killed) if connection.open_from.is_some() => Some(2 * delay),
@@ -186,7 +193,6 @@ impl Links {
             };
             let arrival = self.sending.book(now, lane, wire.bytes + wire.headers(), abroad) + delay;
             if let Some(at) = again_at {
-                let at = script.blink_ends(self.node, to, at).unwrap_or(at);
                 let is_kept = lane != Lane::Spare && at < now + DATAGRAM_LIFE;
                 return if is_kept { Fate::Arrives(at + delay, wire) } else { Fate::Lost(wire) };
             }
@@ -217,7 +223,14 @@ impl Links {
             (*began, *sent) = (*began + 2 * delay, *sent - connection.window);
             connection.window *= 2;
         }
-        arrival = arrival.max(*began).max(again_at.map_or(0, |at| at + delay));
+        arrival = arrival.max(*began);
+        if let Some(at) = again_at {
+            // A thin stream has only its timer, which doubles.
+            let timed = (1..).map(|tries| now + ((1 << tries) - 1) * (2 * delay + RETRANSMISSION));
+            let timed =
+                timed.take_while(|at| *at < now + STALL).find(|at| blink_ends(*at).is_none());
+            arrival = arrival.max(at.max(timed.unwrap_or(now + STALL)) + delay);
+        }
         // A thin stream repeats a lost packet on a timer, and waits twice as long if it is lost again.
         let mut chance = 1.0 - (1.0 - loss).powi(bytes.div_ceil(PACKET) as i32);
         let is_thin = connection.last_arrival + 20 * MILLI < arrival;

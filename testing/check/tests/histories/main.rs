@@ -131,6 +131,25 @@ fn a_retry_must_not_run_again() {
 }
 
 #[test]
+fn a_node_may_doubt_a_retrys_key_only_after_a_power_cut_that_took_the_write() {
+    const BOOTED: &str = "it has yet to hear from every member since its machine booted";
+    for (meanwhile, message, is_there, broken) in [
+        (Some(FaultKind::PowerCut), BOOTED, false, &NONE[..]),
+        (Some(FaultKind::PowerCut), BOOTED, true, &[Saved]),
+        (Some(FaultKind::PowerCut), "that key is older than its memory", false, &[Saved]),
+        (None, BOOTED, false, &[Saved]),
+    ] {
+        let mut script = Script::new();
+        let id = script.write_with(0, |write| write.reply = Err(Failure::NoReply(String::new())));
+        script.restart(0, meanwhile);
+        let doubt =
+            Failure::Error { code: "conflict".into(), message: message.into(), token: None };
+        script.write_with(0, |retry| (retry.id, retry.reply) = (id, Err(doubt)));
+        assert_eq!(script.end(&[id][..usize::from(is_there)]), broken);
+    }
+}
+
+#[test]
 fn only_a_strict_write_must_outlive_its_origin() {
     for (strict, broken) in [(true, &[Strict][..]), (false, &NONE)] {
         let mut script = Script::new();

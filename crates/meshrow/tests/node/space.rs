@@ -13,7 +13,6 @@ use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
 use crate::confined::SmallDisk;
-use crate::damage::write_until_both_logs_are_cut;
 use crate::harness::{BINARY, Http, ITEMS, StopOnDrop, TestFleet, eventually, numbers};
 use crate::process::{Process, meshrow};
 
@@ -481,18 +480,14 @@ fn a_snapshot_of_unsealed_history_has_no_deleted_or_overwritten_values() {
     fleet.kill("n2").unwrap();
     let donors = [fleet.n(0), fleet.n(1)];
     donors[1].rows_after(&write_and_remove_secrets(&donors[0], 1000), "SELECT 1");
-    // Or the joiner could replay a log, which has recent values whether deleted or not.
-    write_until_both_logs_are_cut(&fleet, [0, 1]);
     fleet.add(1, None).unwrap();
     let joiner = fleet.n(3);
     joiner.await_health();
     assert_ne!(joiner.status()["counters"]["snapshots_installed"], 0);
     eventually("it has the tombstones", || joiner.status()["markers"].as_u64() >= Some(667));
-    let file = file_of(&joiner);
     assert_eq!(joiner.rows("SELECT count(*) FROM items WHERE id > 0"), json!([[333]]));
     fleet.stop("n3").unwrap();
-    assert_eq!(remnants(&file), 0);
-    // The other may have taken a snapshot itself.
+    assert_no_file_has_remnants(&fleet.node("n3").unwrap().dir);
     eventually("their author's file has some", || remnants(&file_of(&donors[0])) > 0);
 }
 

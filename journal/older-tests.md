@@ -1,0 +1,43 @@
+# What became of the tests of 0.5.0
+
+**In short.** 132 tests of 0.5.0 were gone by name, and no planted bug. Eleven had been lost, and are back. The others were renamed, or went with their mechanism. No restored test showed a fault. A model that wrote none of the code made this account, by reading each commit that removed a name.
+
+## Tests that were gone by name
+
+| Removed with | Tests | What became of them |
+|---|---|---|
+| [The audit that only detects](audit.md) | 37 | Votes, logs as proof and mending are gone. The histories of damage, ties and busy rows now end in a refusal and a choice. **Lost:** that no log has a key or value of such rows |
+| [A node's memory of keys](key-memory.md) | 28 | The fleet's list and the spare file are gone. Each history of a lost disk now ends in a refusal. **Lost:** a key with a flipped bit |
+| [Running only beside 0.5.0](old-releases.md) | 29 | Most run against 0.5.0, or from a fixture. **Lost:** seven of boots during an upgrade, and the upgrade that moves each node |
+| [Undo](undo.md) | 18 | Follow-ups and their notes are gone. Histories with an absent member now use force. **Lost:** an edit of a row that a forced undo had restored |
+| [One more voter](one-more-voter.md) | 5 | Renamed. Each brings one voter more |
+| [The record of replays](replay-record.md) | 4 | Renamed, or gone since force no longer passes an absent member |
+| Cursors, views, marks, history's age, joiners, datagrams and lag | 11 | Renamed, or replaced by a test of the new rule |
+
+Four of the restored tests had to change their outcome or their steps.
+
+- A bare majority of upgraded voters now waits, and serves with one more.
+- A moved voter that is not upgraded is staged among five, since two of three no longer suffice.
+- After an upgrade by moving, the format waits until the old members are retired.
+- The repeat of a forced undo deletes a row that an absent member had deleted, though it was edited meanwhile, and lists it. 0.5.0 kept it.
+
+## Tests that had been eased
+
+| Test | Judgement | What we did |
+|---|---|---|
+| A link that flaps twice a second | The model rightly stopped breaking a connection at a cut of under 1 s, since the transport waits 4 s. But it was too kind: a repeat never met the next outage, and TCP never backed off | The model now does both. The longest lag is then 194 to 271 ms on four seeds, against 193 to 270 with a dead link. With outages of 500 ms, one seed had 494 |
+| The checker's excuse for a refused retry | As strict. It needs a power cut, which is a new fault, and a write that shows nowhere | It had no test, and has one with four cases |
+| Overlapping reads and the WAL | As strict. Its steps give 412 MiB on 0.1.0, which has no gaps, and 50 now. Reads of 30 ms would show nothing, and it keeps them near 200 | Nothing |
+| Showing a large write together | Weaker, since it switched the writers' stalls off. The old form was wrong, as a node waits only a second | A second test keeps the stalls, and wants either the same moment or that whole second |
+| The planted bug `trust-overrules-peers` | Weaker: only a unit test catches it | 149 random histories trusted a disk that was known to be an image, and other guards stopped it in each. It stays so |
+| Greedy clients | Only the endless sort may get the documented 408 | Nothing. It runs until some limit stops it |
+| The checker's planted bugs | Five seeds each, but 15 for two. Several need tuned faults or a second edit | Nothing. Timing decides, and CI must not fail by chance |
+| Cutting both logs | It adds no writes any more | Nothing. The simulator has the burst |
+| A snapshot of unsealed history has no deleted values | Weaker, since it first cut the logs that a joiner might replay | It cuts none, and searches every file of the joiner |
+| Backups and joiners get no deleted values; going back to the previous release; wipes and retirements during an upgrade | As strict again | Nothing |
+| `mask-a-branch`, `merge-a-sealed-off-branch` and `a-joiner-takes-an-older-image` | Only unit tests catch them. Histories catch the other planted bugs of snapshots again | Nothing |
+| A clock after days off; a row past 1 GB | The first is fixed, and has tests. The second's test adds up sizes, since the row would take gigabytes | Nothing |
+
+## The scripts of earlier bugs
+
+RUNS

@@ -28,7 +28,7 @@ Four of the restored tests had to change their outcome or their steps.
 | A link that flaps twice a second | The model rightly stopped breaking a connection at a cut of under 1 s, since the transport waits 4 s. But it was too kind: a repeat never met the next outage, and TCP never backed off | The model now does both. The longest lag is then 194 to 271 ms on four seeds, against 193 to 270 with a dead link. With outages of 500 ms, one seed had 494 |
 | The checker's excuse for a refused retry | As strict. It needs a power cut, which is a new fault, and a write that shows nowhere | It had no test, and has one with four cases |
 | Overlapping reads and the WAL | As strict. Its steps give 412 MiB on 0.1.0, which has no gaps, and 50 now. Reads of 30 ms would show nothing, and it keeps them near 200 | Nothing |
-| Showing a large write together | Weaker, since it switched the writers' stalls off. The old form was wrong, as a node waits only a second | A second test keeps the stalls, and wants either the same moment or that whole second |
+| Showing a large write together | Weaker, since it switched the writers' stalls off. The old form was wrong, as a node waits only a second | A second test stalls each kind of node in turn, and wants the same moment, or a wait of that whole second |
 | The planted bug `trust-overrules-peers` | Weaker: only a unit test catches it | 149 random histories trusted a disk that was known to be an image, and other guards stopped it in each. It stays so |
 | Greedy clients | Only the endless sort may get the documented 408 | Nothing. It runs until some limit stops it |
 | The checker's planted bugs | Five seeds each, but 15 for two. Several need tuned faults or a second edit | Nothing. Timing decides, and CI must not fail by chance |

@@ -74,6 +74,8 @@ pub struct Settings {
     pub inflates_small_writes: bool,
     /// Whether writers take up to a second to prepare one large transaction in 16.
     pub stalls_in_preparing: bool,
+    /// A host whose writer takes this much longer to prepare each one.
+    pub slow_preparer: Option<(Host, Micros)>,
     /// Whether nodes know their regions. The delays apply either way.
     pub named_regions: bool,
     /// How many of the first hosts are seeds.
@@ -111,6 +113,7 @@ impl Default for Settings {
             previews: false,
             inflates_small_writes: true,
             stalls_in_preparing: true,
+            slow_preparer: None,
             named_regions: true,
             seeds: usize::MAX,
             replaced_grace: REPLACED_GRACE,

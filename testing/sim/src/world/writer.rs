@@ -169,7 +169,8 @@ impl Storage for Model<'_> {
     fn prepare(&mut self, _: &Txn) {
         let stalls = self.world.rng.u8(..16) == 0 && self.world.settings.stalls_in_preparing;
         let longest = if stalls { SECOND } else { 20 * MILLI };
-        let delay = self.world.rng.u64(..longest);
+        let slow = self.world.settings.slow_preparer.filter(|it| it.0 == self.host);
+        let delay = self.world.rng.u64(..longest) + slow.map_or(0, |it| it.1);
         self.world.count("batch: prepared a large transaction");
         self.world.later(self.host, delay, Step::Prepared);
     }

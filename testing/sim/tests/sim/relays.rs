@@ -98,21 +98,24 @@ fn nodes_show_a_large_transaction_together_but_wait_little_for_one_that_dies() {
 }
 
 #[test]
-fn a_node_shows_a_large_transaction_before_a_stalled_one_only_after_waiting_a_second() {
-    play((6, 2), 100 * MB as u64, |world| {
-        world.settings.inflates_small_writes = false;
-        let mut stalls = 0;
-        while stalls < 8 {
+fn nodes_wait_up_to_a_second_for_one_that_stalls_in_preparing_a_large_transaction() {
+    // The node behind the thin link, the quick one, and a third. The first needs 0.6 s anyway.
+    for (host, stall, is_together) in
+        [(1, 200, true), (2, 900, true), (4, 900, true), (1, 900, false)]
+    {
+        play((6, 2), 100 * MB as u64, |world| {
+            (world.settings.inflates_small_writes, world.settings.stalls_in_preparing) =
+                (false, false);
+            world.settings.slow_preparer = Some((host, stall * MILLI));
             let [early, late] = shown_at(world, false)?;
-            let (first, last) = (early.min(late), early.max(late));
-            let is_together = last - first < 150 * MILLI;
             // Those times count from up to 100 ms after the commit.
-            let has_waited = first >= SECOND - 100 * MILLI;
-            assert!(first > 0 && (is_together || has_waited), "{early} and {late} µs");
-            stalls += u32::from(last > 900 * MILLI);
-        }
-        Ok(())
-    });
+            let has_waited = (900 * MILLI..late).contains(&early);
+            let is_right =
+                if is_together { early.abs_diff(late) < 150 * MILLI } else { has_waited };
+            assert!(early > 700 * MILLI && is_right, "n{host}: {early} and {late} µs");
+            Ok(())
+        });
+    }
 }
 
 /// Some of the third node's writes count as large here, so they cannot pass the one that is kept back.

@@ -488,7 +488,10 @@ fn a_snapshot_of_unsealed_history_has_no_deleted_or_overwritten_values() {
     assert_eq!(joiner.rows("SELECT count(*) FROM items WHERE id > 0"), json!([[333]]));
     fleet.stop("n3").unwrap();
     assert_no_file_has_remnants(&fleet.node("n3").unwrap().dir);
-    eventually("their author's file has some", || remnants(&file_of(&donors[0])) > 0);
+    // The stop copies the WAL's latest pages into the file.
+    let authors = file_of(&donors[0]);
+    fleet.stop("n0").unwrap();
+    assert!(remnants(&authors) > 0, "their author's file has none either");
 }
 
 #[test]

@@ -40,4 +40,13 @@ Four of the restored tests had to change their outcome or their steps.
 
 ## The scripts of earlier bugs
 
-RUNS
+Independent tests of earlier releases left a script for each bug. They are not in this repository. 240 ran on 0b295b3d, on three cores of a busy machine, and none found its bug. 225 passed, and these could not stage their case:
+
+| Scripts | Why | The same history |
+|---|---|---|
+| [Nine that already could not at 0.5.0](checks-of-0.5.0.md#old-scripts-that-no-longer-stage-their-cases) | Mostly, both nodes of a pair vote | The tests named there, which all still exist |
+| Four of undo beside an absent member | The undo is refused without force. With force added, all four pass | `two_undos_beside_an_absent_member_that_had_undone_an_update_lose_no_row` and its neighbours in `history::several` |
+| [A restore deleted a sound file](bugs/restore_deletes_sound_file.md) | A node that loses `log/` keeps all its rows, and sets nothing aside | `a_restore_keeps_a_sound_file_that_has_pruned_writes_which_the_backup_lacks` |
+| A lost region's DNS names | Its 90 joiners were not all healthy within a minute | |
+
+**Joiners on saturated cores.** Those 90 took 32 s in one run, 108 in another, and over a minute in three more. 0.5.0 took 47 s, in one run. Each node had a thirtieth of a core. The slow ones had 3 to 5 MB unread in their UDP sockets, so they worked on frames that were half a minute old. Dropping a datagram that has waited longer than its life might end that sooner. We did not try it.

@@ -37,7 +37,7 @@ pub struct Damaged;
 
 struct Map {
     bytes: Bytes,
-    /// Of each block.
+    /// The checksum of each block.
     sums: Vec<u32>,
 }
 

@@ -41,7 +41,7 @@ pub(crate) struct Tail {
     written: u64,
     padded: u64,
     buffer: Vec<u8>,
-    /// Of the batch.
+    /// The parity of the open batch.
     parity: Parity,
     /// The id, offset and payload length of each record that awaits a sync.
     batch: Vec<(TxnId, u32, u32)>,

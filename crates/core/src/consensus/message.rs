@@ -23,7 +23,7 @@ pub struct Vote {
     /// It is saved with the vote, and never sent.
     #[serde(skip)]
     pub doubt: Doubt,
-    /// Likewise.
+    /// This too is saved with the vote, and never sent.
     #[serde(skip)]
     pub trust: DiskTrust,
     /// It is known to include all that the member's earlier runs said. Only the mark keeps that.

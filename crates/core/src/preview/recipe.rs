@@ -24,7 +24,7 @@ pub struct Recipe {
     preview: u64,
     /// New bytes, and then the preview's in this range.
     parts: Vec<(Bytes, Range<usize>)>,
-    /// Of the effects.
+    /// The hash of the transaction's effects.
     hash: u128,
 }
 

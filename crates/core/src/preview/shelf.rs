@@ -6,7 +6,7 @@ use super::{LIFE, Rebuilt, Recipe};
 use crate::ids::{Micros, OriginId, TxnId};
 use crate::txn::Txn;
 
-/// Of each kind.
+/// How many previews are kept, and how many recipes.
 const MOST_KEPT: usize = 4;
 
 /// For recipes and then for previews: each origin's latest, with when it came.

@@ -13,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 const FIRST_LEAD: u32 = 256;
 const LONGEST_LEAD: u32 = 8192;
 
-/// Of one database.
+/// How far the writer and that thread have each come in one database's log.
 #[derive(Default)]
 pub struct Ahead {
     is_taken: AtomicBool,

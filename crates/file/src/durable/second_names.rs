@@ -21,7 +21,7 @@ use super::parking::Parked;
 use crate::file::mapped::Mapped;
 use crate::integrity::imprint;
 
-/// Of one database.
+/// The state of one database's guard against reads through a second name.
 #[derive(Default)]
 pub struct Guard {
     is_on: AtomicBool,

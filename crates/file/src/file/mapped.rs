@@ -48,7 +48,7 @@ struct Shared {
     recorder: Mutex<Weak<Mutex<Recorder>>>,
 }
 
-/// Of a database.
+/// Who in this process holds a database's locks.
 #[derive(Default)]
 pub struct Locks {
     /// Whether it has a [`Lockout`](crate::durable::Lockout).

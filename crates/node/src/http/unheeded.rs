@@ -1,4 +1,4 @@
-//! Limits the replies that need neither a token nor memory from the budget: refusals and health
+//! Limits the replies that need neither an access token nor memory from the budget: refusals and health
 //! checks.
 //!
 //! An HTTP/2 client could request thousands of them and read none, and each would hold a stream
@@ -19,7 +19,7 @@ const BUDGET_FOR_REPLY: usize = 32 << 10;
 
 static WAITING: AtomicUsize = AtomicUsize::new(0);
 
-/// One connection's.
+/// One connection's count of such replies.
 #[derive(Default)]
 pub(super) struct Unheeded {
     waiting: AtomicUsize,

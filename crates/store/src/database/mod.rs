@@ -74,7 +74,7 @@ const MANY_ROWS: Threshold<usize> = threshold::Path::Sorting.at(64, 2);
 /// client must not cost the others their place in the batch, so these steps are then done again.
 enum Step {
     Rows(HlcTimestamp, Bytes),
-    /// A follower's.
+    /// Rows that a follower has got from its upstream, with their conflicts settled.
     Settled(Bytes),
     Schema(Change),
     /// With whether it changed rows.
@@ -109,14 +109,14 @@ pub struct Database {
     queues: HashMap<&'static str, Plan>,
     review: Review,
     direct: Direct,
-    /// A scratch file has none.
+    /// `None` for a scratch file, which need not survive a crash.
     checkpointer: Option<Checkpointer>,
-    /// The pages of one that has no file.
+    /// The pages, if this database is a shadow and so has no file.
     shadow: Option<Arc<Shadow>>,
     conn: Connection,
     capture: Capture,
     schema: Arc<Schema>,
-    /// The schema's.
+    /// The tables, indexes and views of `schema`.
     catalog: Arc<Catalog>,
     /// See [`unbuilt`].
     unbuilt: Vec<String>,
@@ -126,7 +126,7 @@ pub struct Database {
     is_written_ahead: bool,
     /// Nothing has changed the schema since [`tidy_schema`](Self::tidy_schema) was given this.
     tidied: Option<Guarding>,
-    /// Of the effects that it has merged in bulk.
+    /// The size of the effects that this batch has merged in bulk, by which the cache widens.
     bulk_bytes: usize,
     /// The row changes that clients have made or tried in this batch.
     own_rows: u64,
@@ -134,7 +134,7 @@ pub struct Database {
     passing: Passings,
     feed: Feed,
     lost_inserts: u64,
-    /// What each workspace holds whose rows are yet to be taken in.
+    /// The fleet state of each workspace whose rows are yet to be taken in.
     views: Vec<Weak<FleetState>>,
     pruning_limits: Vec<Weak<u64>>,
 }

@@ -42,7 +42,7 @@ impl Unmerged {
         self.came.clear();
     }
 
-    /// Of its values.
+    /// The size of its values.
     pub fn bytes(&self) -> usize {
         self.values.len()
     }

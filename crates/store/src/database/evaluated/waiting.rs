@@ -16,7 +16,7 @@ const MAX_BYTES: Threshold<usize> = Path::Spilling.at(256 << 10, 256);
 #[derive(Default)]
 pub(in crate::database) struct Waiting {
     pub txns: Vec<(HlcTimestamp, Bytes)>,
-    /// Of their effects.
+    /// The size of their effects.
     pub bytes: usize,
     pub rows: Unmerged,
     pub lives: Lives,

@@ -24,3 +24,21 @@ the code's word *era*, and the rule is shorter and plainer with it. So a term ca
 
 ## What changed
 All that is named above is mended. No second reader has tried the new text. *Origin* still has two meanings: a node, and one run of a node.
+
+## A new user's walk through 0.6.0
+
+A model followed the pages on the new features as written, and then with common mistakes. Single features mostly gave good errors, and took files with CRLF, a byte order mark or UTF-16. The faults that mattered lay between two features, or in an example that no test ran.
+
+| It did | What happened | Now |
+|---|---|---|
+| `schema apply`, after any `meshrow lock` | The plan dropped `meshrow_locks`. With `--allow-destructive`, a held lock could be taken again | The table stays. `a_schema_file_drops_no_locks` |
+| `import --replace` of an old backup | It wrote old rows over the locks | They are left out. `an_import_takes_no_lock_back` |
+| `init` with a follower's settings | It founded a fleet | Refused. `a_followers_settings_found_no_fleet` |
+| The recipe for a delayed follower | It lacked `--yes`. With that, the follower still showed the mistake for a moment, since it resumed before its upstream had the undo | The recipe waits for the undo's token |
+| `lease run` with a misspelt `--check` | Nothing was registered, and nothing said why | It says why, once |
+| `lock "$UNSET"` | All such commands shared one lock | Refused |
+| `--ttl 10s`, as for Consul | "invalid digit" | Times take units |
+
+One false alarm is left. The view `healthy` on the page about leases gets a note that older SQLite may differ in a fraction's digits, because the check takes any column of a view for a possible fraction. SQLite 3.40 reads that view rightly.
+
+The page for users of other systems ran against Consul 1.7.3 and etcd 3.4.23, with 3,005 keys. Its Corrosion command ran on a file with that system's table names, and not on a real node's.

@@ -37,3 +37,18 @@ checker, the benchmark and their helpers went from `crates/` to `testing/`.
 - **"GC watermark" for prune point.** Users see `prune_point`, and the verb stays "prune".
 - **"Cluster state" for ledger.** The manual says "fleet" everywhere else.
 - **"Evicted" for outcast.** That word is kept for a member whose key an operator has revoked.
+
+## One meaning each, in 0.6.0
+
+A review found four words with two meanings. A search found up to four. Each word stayed with the meaning that users see, even where that was the rarer one in the code.
+
+| Word | It means | Its other uses became |
+|---|---|---|
+| Fork | A fleet's split | *Shadow*, for a writable copy of the file's pages, as in shadow paging |
+| Seal | The decree that allows pruning | *Imprint*, for a commit's checksum in the first page. A log's segment is *closed*, and a packet is *encrypted* |
+| Fence | The number that a lock hands out | *Barricade*, which holds writes during a schema change, and *lockout*, which keeps programs from the file |
+| Token | Text that names a write | *Access token*, always in both words |
+
+"Barrier" lost, since consensus has a read barrier. "Draft", "overlay" and "clone" were taken too.
+
+Some uses stay. `--tokens-file` is a released flag. The lexer's `Token`, a memory `fence` and a random generator's `fork` are their fields' own words, and no reader takes them for ours. The format of stored data did not change.

@@ -1,7 +1,8 @@
 //! Keeps a starting node from serving clients until it has what its peers had at first contact.
 //!
-//! A returning member catches up with up to three peers. If none answers for a while, and only
-//! its process has restarted, the gate opens anyway. A new member must hear from particular peers, as [`newcomer`] explains.
+//! A returning member catches up with up to three peers. If none answers for a while, and its
+//! disk is known to be current, the gate opens anyway. A new member must hear from particular peers,
+//! as [`newcomer`] explains.
 
 mod newcomer;
 mod unshared;

@@ -4,7 +4,15 @@
 //! what it has applied. `deploy` points a site at a new backend, and returns once every proxy has
 //! applied that. The old backend then gets no new request, and may be drained.
 //!
-//! `docs/using/proxies.md` has the commands.
+//! ```sh
+//! meshrow exec --file examples/haproxy/schema.sql
+//! ADMIN_SOCKET=/tmp/haproxy.sock LISTEN=127.0.0.1:8080 haproxy -f examples/haproxy/haproxy.cfg &
+//! cargo run --example haproxy -- feed p1 /tmp/haproxy.sock 127.0.0.1:7480 127.0.0.1:7483 &
+//! cargo run --example haproxy -- deploy 127.0.0.1:7480 shop.example 127.0.0.1:9001
+//! ```
+//!
+//! A deploy waits for every row of `proxies`, so delete a proxy's row when you take it out of
+//! service. Restart a feeder together with its HAProxy.
 
 use std::collections::HashMap;
 use std::net::SocketAddrV4;

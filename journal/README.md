@@ -81,7 +81,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | What if the disk is damaged, full or slow? | [Damage](damage.md), [Audit](audit.md), [Disk use](disk-use.md), [Capped disk](capped-disk.md) |
 | What if the file is larger than memory? | [Cold files](cold-files.md) |
 | What does a peer's row cost? | [Versions](versions.md), [Write path](write-path.md), [Writer](writer.md), [Page editor](page-editor.md), [Applier](applier.md), [Burst](burst.md), [Signposts](signposts.md), [Sustained rate](sustained-rate.md), [Last tenth](last-tenth.md), [Publisher](publisher.md), [Storm](storm.md), [Lanes](lanes.md) |
-| What does a node's own row cost? | [Origin](origin.md), [By key](by-key.md), [Commit cost](commit-cost.md), [Own writes](own-writes.md), [Expressions by key](expressions-by-key.md), [Evaluation](evaluation.md), [Real rates](real-rates.md) |
+| What does a node's own row cost? | [Origin](origin.md), [By key](by-key.md), [Commit cost](commit-cost.md), [Own writes](own-writes.md), [Expressions by key](expressions-by-key.md), [Evaluation](evaluation.md), [Real rates](real-rates.md), [Long runs](long-runs.md) |
 | How does an import know what a file means? | [Two readings](two-readings.md) |
 | How long does a load take? | [Loading](loading.md) |
 | How do everyday statements and files fare? | [Daily use](daily-use.md) |

@@ -179,9 +179,11 @@ Longer lots first took in a transaction of 20,000 short rows, which must be prep
 
 `second_runs_see_the_rows_that_wait_and_leave_the_versions_that_sql_does` runs long batches on nine keys with 0, 1 and 7 lanes. It compares results, effects, old values, rows and versions with a twin that uses only SQL, and results and rows with plain SQLite. `evaluations_find_their_rows_while_inner_pages_split_and_join` is for the signposts. Five new planted bugs name them. The first has passed 300 new seeds.
 
-The older test of evaluations fails on about one new seed in sixty, such as 104. A row there breaks both `NOT NULL` and a `STRICT` type, and both nodes refuse it. SQLite names the type only once the table has a `BEFORE` trigger, which a node adds when it first needs it.
+The older test of evaluations fails on about one new seed in sixty, such as 104. A row there breaks both `NOT NULL` and a `STRICT` type, and both nodes refuse it. SQLite names the type only once the table has a `BEFORE` trigger, which a node added when it first needed it. [That is mended](long-runs.md#one-error-for-two-broken-constraints).
 
 ## Next
+
+[Long runs](long-runs.md) took up this list, and has a later one.
 
 1. Cure [the stalls that remain](#the-stalls-that-remain), and trace the fall of five nodes at 240,000 rows a second. They decide the targets before CPU does. `experiments/rate/run … small peer` shows both.
 2. Run `meshrow bench targets --only rate` at full size, for 30 s and on a disk. Only its short form has run.

@@ -63,7 +63,7 @@ impl Nemesis<'_> {
         while !done(self)? {
             ensure!(began.elapsed() < limit, "a healed fleet did not {what} in {limit:?}");
             if began.elapsed() > STALLED {
-                self.force_if_documented()?;
+                self.help_if_documented()?;
             }
             sleep(Duration::from_millis(200));
         }
@@ -71,8 +71,9 @@ impl Nemesis<'_> {
     }
 
     /// The manual: with three voters, decrees pause if one restarts while another is down. If that one is gone
-    /// for good, the way out is force. The fleet must itself name that cause; no other stall gets help.
-    fn force_if_documented(&mut self) -> Result<()> {
+    /// for good, the way out is force. With more voters, about half must have booted, and the way out is an
+    /// empty node in its place. The fleet must itself name that cause; no other stall gets help.
+    fn help_if_documented(&mut self) -> Result<()> {
         let Some(url) = self.bystander()? else { return Ok(()) };
         let http = self.recorder.http.clone();
         let Ok(reply) = self.runtime.block_on(http.get(&url, "/v1/members")) else { return Ok(()) };
@@ -87,13 +88,35 @@ impl Nemesis<'_> {
             .filter(|voter| voter["alive"] == false)
             .filter_map(|voter| voter["id"].as_str())
             .collect();
-        let (3, &[lost]) = (voters.len(), &lost[..]) else { return Ok(()) };
+        let (3, &[lost]) = (voters.len(), &lost[..]) else {
+            let names = Vec::from_iter(voters.iter().filter_map(|it| it["name"].as_str()));
+            return self.replace_awaited_voter(&url, &names);
+        };
         let refusal = self.post_retire(&url, lost, false);
         let began = self.recorder.log.now();
         if format!("{refusal:?}").contains("restarted and waiting")
             && self.ask_to_retire(lost, true)?.is_ok()
         {
             self.note(FaultKind::Force, &[], began, lost.into());
+        }
+        Ok(())
+    }
+
+    fn replace_awaited_voter(&mut self, url: &str, voters: &[&str]) -> Result<()> {
+        let is_voter = |node: &&NodeId| voters.contains(&&*self.node(**node).target.name);
+        let Some(&awaited) = self.away.iter().find(is_voter) else { return Ok(()) };
+        let is_other = |node: &&NodeId| **node != awaited && is_voter(node);
+        let unsure = self.booted.union(&self.victims).filter(is_other).count();
+        let is_documented =
+            self.booted.iter().any(|it| is_other(&it)) && unsure >= voters.len() / 2;
+        let Some(member) = self.node(awaited).admitted.lock().unwrap().clone() else {
+            return Ok(());
+        };
+        let refusal = || format!("{:?}", self.post_retire(url, &member, false));
+        if is_documented && refusal().contains("restarted and waiting") {
+            self.wipe(awaited)?;
+            self.away.remove(&awaited);
+            self.revive()?;
         }
         Ok(())
     }

@@ -100,6 +100,8 @@ struct Nemesis<'a> {
     victims: BTreeSet<NodeId>,
     /// Retired nodes that stay stopped until the fleet has pruned without them.
     away: BTreeSet<NodeId>,
+    /// Nodes that lost power in this round.
+    booted: BTreeSet<NodeId>,
     /// Members whose retirement is not yet certain.
     retiring: Vec<String>,
     backups: BTreeMap<NodeId, disks::Image>,
@@ -126,6 +128,7 @@ pub fn run(fleet: &Fleet, schedule: &Schedule, load: Load, out: &Path) -> Result
         cuts: 0,
         victims: BTreeSet::new(),
         away: BTreeSet::new(),
+        booted: BTreeSet::new(),
         retiring: Vec::new(),
         backups: BTreeMap::new(),
         followers: followers::Followers::new(&schedule.of_followers, recorder.seed),
@@ -181,6 +184,7 @@ impl Nemesis<'_> {
         }
         self.victims.clear();
         self.away.clear();
+        self.booted.clear();
         Ok(true)
     }
 

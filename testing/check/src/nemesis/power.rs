@@ -31,6 +31,7 @@ impl Nemesis<'_> {
         let targets = Vec::from_iter(known.iter().map(|it| self.node(*it)));
         let _closed = Vec::from_iter(targets.iter().map(|it| it.files.lock().unwrap()));
         self.kill(nodes)?;
+        self.booted.extend(&known);
         let (began, mut unsynced) = (self.recorder.log.now(), 0);
         for node in &targets {
             forget_mark(node.admitted.lock().unwrap().as_deref().unwrap_or_default())?;

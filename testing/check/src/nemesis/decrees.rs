@@ -109,10 +109,7 @@ impl Nemesis<'_> {
         let unsure = self.booted.union(&self.victims).filter(is_other).count();
         let is_documented =
             self.booted.iter().any(|it| is_other(&it)) && unsure >= voters.len() / 2;
-        let Some(member) = self.node(awaited).admitted.lock().unwrap().clone() else {
-            return Ok(());
-        };
-        let refusal = || format!("{:?}", self.post_retire(url, &member, false));
+        let refusal = || format!("{:?}", self.catch_up_on_decrees(url));
         if is_documented && refusal().contains("restarted and waiting") {
             self.wipe(awaited)?;
             self.away.remove(&awaited);

@@ -71,8 +71,8 @@ impl Nemesis<'_> {
     }
 
     /// The manual: with three voters, decrees pause if one restarts while another is down. If that one is gone
-    /// for good, the way out is force. With more voters, about half must have booted, and the way out is an
-    /// empty node in its place. The fleet must itself name that cause; no other stall gets help.
+    /// for good, the way out is force. With more voters, about half must have booted, and the way out is to
+    /// bring it back. The fleet must itself name that cause; no other stall gets help.
     fn help_if_documented(&mut self) -> Result<()> {
         let Some(url) = self.bystander()? else { return Ok(()) };
         let http = self.recorder.http.clone();
@@ -90,7 +90,7 @@ impl Nemesis<'_> {
             .collect();
         let (3, &[lost]) = (voters.len(), &lost[..]) else {
             let names = Vec::from_iter(voters.iter().filter_map(|it| it["name"].as_str()));
-            return self.replace_awaited_voter(&url, &names);
+            return self.recall_awaited_voter(&url, &names);
         };
         let refusal = self.post_retire(&url, lost, false);
         let began = self.recorder.log.now();
@@ -102,7 +102,7 @@ impl Nemesis<'_> {
         Ok(())
     }
 
-    fn replace_awaited_voter(&mut self, url: &str, voters: &[&str]) -> Result<()> {
+    fn recall_awaited_voter(&mut self, url: &str, voters: &[&str]) -> Result<()> {
         let is_voter = |node: &&NodeId| voters.contains(&&*self.node(**node).target.name);
         let Some(&awaited) = self.away.iter().find(is_voter) else { return Ok(()) };
         let is_other = |node: &&NodeId| **node != awaited && is_voter(node);
@@ -111,7 +111,6 @@ impl Nemesis<'_> {
             self.booted.iter().any(|it| is_other(&it)) && unsure >= voters.len() / 2;
         let refusal = || format!("{:?}", self.catch_up_on_decrees(url));
         if is_documented && refusal().contains("restarted and waiting") {
-            self.wipe(awaited)?;
             self.away.remove(&awaited);
             self.revive()?;
         }

@@ -9,7 +9,10 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 
 use super::Nemesis;
-use crate::history::{Failure, FaultKind, NodeId};
+use crate::{
+    history::{Failure, FaultKind, NodeId},
+    record::Node,
+};
 
 const RETIRED_WITHIN: Duration = Duration::from_secs(60);
 /// The target for markers to go.
@@ -64,6 +67,7 @@ impl Nemesis<'_> {
             ensure!(began.elapsed() < limit, "a healed fleet did not {what} in {limit:?}");
             if began.elapsed() > STALLED {
                 self.help_if_documented()?;
+                self.vouch_if_documented()?;
             }
             sleep(Duration::from_millis(200));
         }
@@ -113,6 +117,39 @@ impl Nemesis<'_> {
         if is_documented && refusal().contains("restarted and waiting") {
             self.away.remove(&awaited);
             self.revive()?;
+        }
+        Ok(())
+    }
+
+    /// The manual: a disk that has booted may be an old image, so with two that are gone it could be the third
+    /// holder of a strict write. The fleet then asks to see one of those again, or for the word that it is lost.
+    fn vouch_if_documented(&mut self) -> Result<()> {
+        if self.booted.is_empty() || self.victims.len() < 2 {
+            return Ok(());
+        }
+        let Some(url) = self.bystander()? else { return Ok(()) };
+        let member_of = |node: &Node| node.admitted.lock().unwrap().clone();
+        let is_asked_for = |node: &NodeId| {
+            let refusal = member_of(&self.node(*node)).map(|it| self.post_retire(&url, &it, false));
+            format!("{refusal:?}").contains("while a third booted")
+        };
+        if let Some(node) = self.away.iter().copied().find(is_asked_for) {
+            self.away.remove(&node);
+            return self.revive();
+        }
+        let http = &self.recorder.http;
+        let status = format!("{:?}", self.runtime.block_on(http.get(&url, "/v1/status")));
+        let current = Vec::from_iter(self.recorder.nodes().iter().filter_map(|it| member_of(it)));
+        for advice in status.split("meshrow member retire ").skip(1) {
+            let advice = advice.split('`').next().unwrap_or_default();
+            let named =
+                advice.strip_suffix(" --disk-lost").into_iter().flat_map(|it| it.split(' '));
+            for member in named.filter(|it| it.len() == 16 && !current.iter().any(|own| own == it))
+            {
+                let path = format!("/v1/members/{member}/retire?disk_lost=true");
+                let outcome = self.runtime.block_on(http.post(&url, &path, &json!({}), None));
+                eprintln!("said that the disk of {member} is lost: {:?}", outcome.map(drop));
+            }
         }
         Ok(())
     }

@@ -107,7 +107,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | Question | Entries |
 |---|---|
 | How do we find bugs? | [Simulator](simulator.md), [Replica](replica.md), [Checker](checker.md), [CI](ci.md), [Single failures](single-failures.md), [The tests of 0.5.0](older-tests.md) |
-| What did reviews find? | [Assumptions](assumptions.md), [Hidden failures](hidden-failures.md), [Exceptions](exceptions.md), [Refused in 0.3.0](refused-in-0.3.0.md), [Checks of 0.4.0](checks-of-0.4.0.md), [Checks of 0.5.0](checks-of-0.5.0.md), [Checks of 0.6.0](checks-of-0.6.0.md), [Independent checks](independent-checks.md), [Which limits are real](limits-of-the-design.md) |
+| What did reviews find? | [Assumptions](assumptions.md), [Hidden failures](hidden-failures.md), [Exceptions](exceptions.md), [Refused in 0.3.0](refused-in-0.3.0.md), [Checks of 0.4.0](checks-of-0.4.0.md), [Checks of 0.5.0](checks-of-0.5.0.md), [Checks of 0.6.0](checks-of-0.6.0.md), [Independent checks](independent-checks.md), [Checks before the release](release-checks.md), [Which limits are real](limits-of-the-design.md) |
 | Can a newcomer learn from the manual? | [Manual](manual.md) |
 | Which releases run side by side? | [Old releases](old-releases.md) |
 | How is the code laid out? | [Names](names.md), [Layers](layers.md), [The store as five crates](store-crates.md) |

@@ -18,7 +18,7 @@
 | With three voters and one down, a restart of another stops all claims | Pairs | A limit of decrees, now in the manual |
 | A template prints a NULL as `None` once a filter has touched it. A follower keeps a table that its upstream has lost | Pairs | Now in the manual |
 
-The checker itself had two faults. It did not record its own changes to the claims' table, so a node that was cut off during such a vote seemed to break `local`. That could have failed CI. And its new allowance for power cuts would have excused a node that kept a write and forgot its key. Both are fixed. It still gives an error, and no verdict, if no node answers at the end.
+The checker itself had two faults. It did not record its own changes to the claims' table, so a node that was cut off during such a vote seemed to break `local`. That could have failed CI. And its new allowance for power cuts would have excused a node that kept a write and forgot its key. Both are fixed. [A second pass](release-checks.md) went on from here.
 
 ## The promises, and what checks them
 

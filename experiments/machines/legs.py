@@ -252,8 +252,8 @@ def main() -> None:
         set(run.machine.values())
     )
     run.report(f"Probe, {len(probed)} of {due}", PROBE_LEGS, probed)
-    traced = [way for way in run.traced() if way.second in during]
-    run.report("Nodes, from the origin's commit", NODE_LEGS, traced)
+    if traced := [way for way in run.traced() if way.second in during]:
+        run.report("Nodes, from the origin's commit", NODE_LEGS, traced)
     run.report_lag(during)
 
 

@@ -182,6 +182,7 @@ impl<'a> Writer<'a> {
                     // An earlier release must refuse the directory now, or it would drop what it cannot read.
                     Identity::save(self.dir, *member, replica)?;
                 }
+                self.own_core.count_batch(last_began.elapsed());
                 self.save_at.get_or_insert_with(|| Instant::now() + SAVE_AFTER);
             }
             let command = self.shared.queue.lock().commands.pop_front();

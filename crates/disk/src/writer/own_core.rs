@@ -26,13 +26,15 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 const LOOKS_FOR_NEW_THREADS: u32 = 10;
 /// With more cores, a thread that wakes finds an idle one.
 const MOST_CORES: u32 = 4;
-/// The writer gets its core once it wants to run for the first part of the time, and keeps it down to the second.
+/// The writer gets its core once it wants to run for the first part of its time, and keeps it down to the second.
 const DEMAND: (f32, f32) = (0.8, 0.6);
 
 pub(super) struct OwnCore {
     looked_at: Instant,
     /// How long the writer had run or waited for a core by then.
     demand: Duration,
+    /// How long its batches have taken since.
+    in_batches: Duration,
     /// The cores that the others were given.
     others: Option<CpuSet>,
     looks: u32,
@@ -47,6 +49,7 @@ impl OwnCore {
         Self {
             looked_at: Instant::now(),
             demand: demand().unwrap_or_default(),
+            in_batches: Duration::ZERO,
             others: None,
             looks: 0,
             readers: Vec::new(),
@@ -57,6 +60,10 @@ impl OwnCore {
     /// When [`review`](Self::review) must be called even if the writer has nothing to do.
     pub fn next_review(&self) -> Option<Instant> {
         self.others.map(|_| self.looked_at + LOOK_EVERY)
+    }
+
+    pub fn count_batch(&mut self, took: Duration) {
+        self.in_batches += took;
     }
 
     pub fn review(&mut self) {
@@ -80,7 +87,12 @@ impl OwnCore {
 
     /// The writer wanted to run for this part of the `period`. A refusal only costs time.
     fn set(&mut self, demand: f32, period: Duration) {
-        let is_wanted = demand >= if self.others.is_some() { DEMAND.1 } else { DEMAND.0 };
+        let idle = 1.0 - std::mem::take(&mut self.in_batches).div_duration_f32(period).min(1.0);
+        // Linux counts what a virtual machine's host takes neither as running nor as waiting. So the
+        // time that batches lose in other ways is left out, up to half of all.
+        let own_time = (demand + idle).clamp(0.5, 1.0);
+        let is_wanted =
+            demand / own_time >= if self.others.is_some() { DEMAND.1 } else { DEMAND.0 };
         if !is_wanted && self.others.is_none() {
             return;
         }
@@ -187,5 +199,15 @@ mod tests {
         own.demand = Duration::MAX;
         own.review();
         assert_eq!((cores(), own.next_review()), ([two.count(); 2], None));
+
+        let gets_core = |demand, in_batches| {
+            let mut own = OwnCore::new();
+            own.count_batch(LOOK_EVERY.mul_f32(in_batches));
+            own.set(demand, LOOK_EVERY);
+            cores()[0] < two.count()
+        };
+        assert_eq!(gets_core(0.5, 0.95), two.count() == 2, "the host takes half of its time");
+        assert!(!gets_core(0.5, 0.6), "it is often idle");
+        assert!(!gets_core(0.2, 1.0), "it mostly waits for its disk");
     }
 }

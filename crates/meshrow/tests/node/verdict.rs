@@ -5,6 +5,14 @@ use std::fs;
 use crate::harness::{Http, TestFleet, eventually};
 use crate::monitoring::metric;
 
+/// The id of the writer's thread.
+pub fn writer_of(node: &Http) -> libc::pid_t {
+    let threads = fs::read_dir(format!("/proc/{}/task", node.status()["pid"])).unwrap();
+    let name = |thread: &fs::DirEntry| fs::read_to_string(thread.path().join("comm"));
+    let writer = threads.flatten().find(|it| name(it).is_ok_and(|name| name == "writer\n"));
+    writer.unwrap().file_name().to_str().unwrap().parse().unwrap()
+}
+
 /// One thread of a node, stopped as if in a system call that does not return.
 pub struct Hung(libc::pid_t);
 
@@ -33,13 +41,10 @@ impl Hung {
 
     /// Stops the writer as it syncs what `write` sends it.
     pub fn writer(node: &Http, write: impl FnOnce()) -> Self {
-        let threads = fs::read_dir(format!("/proc/{}/task", node.status()["pid"])).unwrap();
-        let read = |thread: &fs::DirEntry, file| fs::read_to_string(thread.path().join(file));
-        let is_writer = |thread: &_| read(thread, "comm").is_ok_and(|name| name == "writer\n");
-        let writer = threads.flatten().find(is_writer).unwrap();
-        let hung = Self::thread(writer.file_name().to_str().unwrap().parse().unwrap());
+        let hung = Self::thread(writer_of(node));
         write();
-        while !read(&writer, "syscall").unwrap().starts_with(&format!("{} ", libc::SYS_fdatasync)) {
+        let call = || fs::read_to_string(format!("/proc/{0}/task/{0}/syscall", hung.0)).unwrap();
+        while !call().starts_with(&format!("{} ", libc::SYS_fdatasync)) {
             hung.stop_by(libc::PTRACE_SYSCALL);
         }
         hung

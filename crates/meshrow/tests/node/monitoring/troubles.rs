@@ -1,16 +1,18 @@
 //! The page, `meshrow status` and the metrics name the nodes that are in trouble, and say why.
 
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use meshrow_fleet::{LinkSettings, Verb};
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, prlimit, setpriority_process};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use serde_json::{Value, json};
 
 use super::metric;
 use super::page::Browser;
 use crate::harness::{BINARY, Http, TestFleet, eventually, numbers};
-use crate::verdict::Hung;
+use crate::verdict::{Hung, writer_of};
 
 /// The rows of [`write_much`] take five minutes to cross such a link. On a much thinner one, peers take
 /// each other for down.
@@ -193,6 +195,30 @@ fn a_link_that_cannot_carry_many_small_writes_is_named_as_the_cause() {
     eventually("the link is blamed", || {
         fleet.n(0).write("INSERT INTO items VALUES (random(), randomblob(15000))").ok();
         peer(&fleet.n(0), "n1")["trouble"]["behind"]["cause"] == "link"
+    });
+}
+
+#[test]
+fn a_writer_that_other_programs_keep_from_its_core_is_named_with_that_cause() {
+    let fleet = fleet_of_format_6(3, 1);
+    let (writer, mut core) = (Pid::from_raw(writer_of(&fleet.n(2))), CpuSet::new());
+    core.set(sched_getcpu());
+    sched_setaffinity(writer, &core).unwrap();
+    setpriority_process(writer, 19).unwrap();
+    let crowd = Arc::new(());
+    for crowd in [Arc::downgrade(&crowd), Arc::downgrade(&crowd)] {
+        std::thread::spawn(move || {
+            sched_setaffinity(None, &core).unwrap();
+            while crowd.strong_count() > 0 {}
+        });
+    }
+    let insert = format!("{} INSERT INTO items SELECT random(), i FROM n", numbers(2000));
+    eventually("the core is blamed", || {
+        // With much more to apply, it would turn to a snapshot.
+        if fleet.n(2).status()["backlog"].as_u64() < Some(50) {
+            fleet.n(0).write(&insert).ok();
+        }
+        peer(&fleet.n(0), "n2")["trouble"]["behind"]["cause"] == "core"
     });
 }
 

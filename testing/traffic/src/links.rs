@@ -128,6 +128,12 @@ impl Links {
         Self { node, connections, sending, receiving, rng }
     }
 
+    /// Whether a frame in a lane other than bulk would now begin a connection.
+    pub fn would_dial(&self, now: Micros, to: usize) -> bool {
+        let connection = self.connections.get(&(to, Lane::Live));
+        connection.is_none_or(|it| it.open_from.is_none() && now >= it.failing_until)
+    }
+
     /// Dials the peers that have no connection, and lets the others' close when they fall idle.
     pub fn keep_open(&mut self, now: Micros, peers: impl Iterator<Item = usize>, script: &Script) {
         for connection in self.connections.values_mut().filter(|it| it.kept_open) {

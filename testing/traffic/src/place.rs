@@ -392,6 +392,9 @@ impl Place {
         arrival: impl FnOnce(Wire) -> Happening,
     ) {
         let (now, script) = (self.queue.now(), &world.script);
+        if lane != Lane::Bulk && script.measured().contains(&now) {
+            node.tally.dials += u64::from(node.links.would_dial(now, to));
+        }
         let (at, wire) = match node.links.send(node.busy_until.max(now), to, lane, bytes, script) {
             Fate::Arrives(at, wire) => (Some(at), wire),
             Fate::Lost(wire) => (None, wire),

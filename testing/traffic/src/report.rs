@@ -76,6 +76,7 @@ pub struct Tally {
     pub commits: u64,
     pub engine_micros: u64,
     pub pulls_served: u64,
+    pub dials: u64,
     pub wait_frames: u64,
     pub wait_bytes: u64,
     pub images_made: u64,
@@ -194,6 +195,9 @@ pub struct Report {
     pub lag_over_bad_links: [Option<f64>; 3],
     pub fleet_frames_per_second: f64,
     pub fleet_pulls_per_second: f64,
+    /// Connections that were begun for a frame, and not in readiness.
+    #[serde(default)]
+    pub fleet_dials: f64,
     pub node_commits_per_second: f64,
     #[serde(default)]
     pub busiest_receiver_frames_per_second: f64,
@@ -284,6 +288,7 @@ impl Report {
             lag_over_bad_links: over_bad.fold(Histogram::default(), Histogram::merge).percentiles(),
             fleet_frames_per_second: (sum(|t| t.frames_in) / seconds).round(),
             fleet_pulls_per_second: (sum(|t| t.pulls_served) / seconds).round(),
+            fleet_dials: sum(|t| t.dials),
             node_commits_per_second: round(sum(|t| t.commits) / count / seconds),
             busiest_receiver_frames_per_second: (most(|t| t.frames_in) / seconds).round(),
             wasted_pushes: round(wasted as f64 / pushes.max(1) as f64),

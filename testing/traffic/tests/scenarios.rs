@@ -197,3 +197,11 @@ fn known_issue_that_a_node_starved_of_cpu_shows_heavy_writes_seconds_late() {
     assert!(report.lag_p50.unwrap() < 250, "{report:?}");
     assert!(lag < 2000.0, "starved nodes are behind by {lag} ms");
 }
+
+#[test]
+#[should_panic(expected = "each death costs")]
+fn known_issue_that_every_node_dials_every_suspect() {
+    let dials = |it| run(&Setup { nodes: 200, regions: 20, ..setup(it) }).fleet_dials;
+    let each = (dials(Scenario::Kill) - dials(Scenario::Steady)) / 10.0;
+    assert!(each < 100.0, "each death costs {each} dials");
+}

@@ -51,7 +51,9 @@ Status gives the command only if the missing voters are no majority. Otherwise t
 
 ## Staging lag
 
-Tests stage `link`, `large_transaction`, `sync`, a joiner and a failed disk on real processes. They wait for the right words, and do not time the 10 s. `cpu`, `core` and `cold_pages` have only a test of the rule: on a busy machine the first rightly turns into the second. `dependency` and `snapshot` have none.
+Tests stage `link`, `large_transaction`, `sync`, a joiner and a failed disk on real processes. They wait for the right words, and do not time the 10 s. Another stages `core`, with two busy threads on the core of a writer whose priority is low. `cpu` and `cold_pages` have only a test of the rule: on a busy machine the first rightly turns into `core`. `dependency` and `snapshot` have none. A peer that shows a write also shows what that depends on, which is older and so gives the cause. So `dependency` is named only while no peer shows the missing write.
+
+[On 900 real nodes](bursts-at-900.md), nodes gave `core`, `cpu`, `sync`, `link` and `snapshot`. A healthy node that was no voter named the first two stragglers 6 s after the burst began, and 30 a second later. Three of those seconds are the least that counts as behind. Time that a virtual machine's host takes shows as `core` or as `cpu`, and has no name of its own.
 
 The first tests sent 10 MB over 0.1 Mbit/s, and failed twice in ten runs on a starved machine. Connections timed out on so thin a link. They now send 40 MB over 1 Mbit/s.
 
@@ -60,6 +62,8 @@ The first tests sent 10 MB over 0.1 Mbit/s, and failed twice in ten runs on a st
 We expected that pruning stalls while some member is always away. It does not. In the simulator, two of ten members were always cut off, each for 100 s, and every other one restarted meanwhile. Pruning trailed by 312 to 419 s, and that did not grow.
 
 So it trails by three to four absences, and the aim was one. Each of [the three rounds of reports](../docs/internals/pruning.md#three-rounds-of-reports) waits for whoever is away when it begins. The later two guard against late writes, and were not changed. Pruning does stall if the absent members are [retired one after another](bugs/overlapping_silences_stall_pruning.md).
+
+**One absence cannot be reached with one prune point.** Let A be away from T to T + D, and delete a key just after T. Let B leave just before A returns, and stay away for D. Near the end of that, B inserts the key without knowing of the delete. So the tombstone from T is needed until T + 2D, and every node that prunes by time alone must keep all later ones too. Trailing by one absence would need a prune point for each origin, in every stored era. Getting from three or four to two would need the rounds that guard against late writes to go. We had no proof for either, and a revived row is far worse than a late tombstone, so nothing was changed.
 
 ## What a node is doing
 
@@ -73,14 +77,3 @@ One list has slow queries, streams and PostgreSQL sessions, so that `pg_stat_act
 - No test covers a fleet at format 5, the age of a region's lag, the kept focus or the colours' contrast.
 - The cost at 900 nodes has not been measured.
 - Writes over HTTP and reads that wait for a token are not listed. A resumed subscription shows its id, and not its SQL.
-
-## Next: one real node in a simulated fleet
-
-This is a design, and nothing of it is built. `testing/traffic` has real engines without tables or sockets. The aim is to let one real process be a member of that fleet.
-
-1. Give `traffic::run` a paced mode, which sleeps until each step's wall time and takes `EPOCH` from the clock. Report how late the steps run, and void a run in which they slip. Measure this first, since 900 engines at 12,000 transactions a second may not fit in 32 cores. If they do not, run engines only for the real node's neighbours and the voters.
-2. Make the script's transactions carry real row changes of Larkspan's schema, with its decree, so that a real writer can apply them.
-3. Build the real node's directory from that history, by applying the founding transactions through `meshrow-disk`.
-4. Add a bridge, with one `meshrow_net::Transport` on a loopback address for each simulated node that exchanges frames with the real one. `Links` still adds the delay. The real node's own transactions must enter `History`, which stands in for every log.
-5. Choose the real node's address so that it is the main relay, a spare or neither, and check `relay` in its status.
-6. In each role, run the burst on two pinned cores. Record lag, sync times and each thread's wait for a core.

@@ -77,8 +77,12 @@ def add_threads(nodes: dict[int, Node], name: str, during: range, folder: Path) 
                 before[thread] = [ran, waited]
             elif second == during.stop and number in nodes:
                 for it in (kind, "all"):
-                    nodes[number].ran[it] += (ran - before[thread][0]) / len(during) / 1e7
-                    nodes[number].waited[it] += (waited - before[thread][1]) / len(during) / 1e7
+                    nodes[number].ran[it] += (
+                        (ran - before[thread][0]) / len(during) / 1e7
+                    )
+                    nodes[number].waited[it] += (
+                        (waited - before[thread][1]) / len(during) / 1e7
+                    )
 
 
 def describe(title: str, nodes: list[Node]) -> None:
@@ -102,8 +106,12 @@ def main() -> None:
     by_number = read_nodes(run, name, during, Path(folder))
     add_threads(by_number, name, during, Path(folder))
     nodes = sorted(by_number.values(), key=lambda it: -it.lag)
-    print(f"== {name}, {first} to {until} s. Nodes; their worst 5 s's p99 at p50, p90 and the most;")
-    print(f"   those over {TARGET}; median % that writer, engine and all ran/waited; and % stolen")
+    print(
+        f"== {name}, {first} to {until} s. Nodes; their worst 5 s's p99 at p50, p90 and the most;"
+    )
+    print(
+        f"   those over {TARGET}; median % that writer, engine and all ran/waited; and % stolen"
+    )
     describe("all", nodes)
     for duty in sorted({it.duty for it in nodes}):
         describe(duty, [it for it in nodes if it.duty == duty])
@@ -112,7 +120,10 @@ def main() -> None:
         describe(f"its host took {least} to {most}%", some)
     for node in nodes[:12]:
         describe(f"n{node.number}, {node.duty}", [node])
-    print("  causes that nodes gave:", dict(Counter(it for n in nodes for it in set(n.causes))))
+    print(
+        "  causes that nodes gave:",
+        dict(Counter(it for n in nodes for it in set(n.causes))),
+    )
 
 
 if __name__ == "__main__":

@@ -112,6 +112,16 @@ With one claim from each node and an idle term, the old code had 34 over 3 s and
 
 The floor is the 1.5 s of silence, and then five round trips: one to stop, two for the decree, and two for the claim. A shorter silence would end sound terms on busy machines.
 
+On real processes, `cargo bench --bench claims -- --far --skip lag,rates` ran four times with each build, side by side. Twelve crashes paused its client for 1.8 to 2.9 s. With the old code it was 2.2 to 4.3 s, and over 3 s five times. Those were release builds without LTO, with their files in memory.
+
+### When every disk is slow
+
+A model's recorded check found that seven voters whose syncs took a second passed almost no decree: a migration got no answer in 60 s, and took 20 s without a linearizable table. A bundle then takes longer than the silence that closes a term. So one term after another was closed, by several voters at once, and they outbid everything else.
+
+A back-off after failed proposals would still close each new term. So an acceptor times its own syncs, and stretches its wait by three times their excess over 0.1 s. Its turn, and its patience with another closer, grow too. A voter whose disk alone is slow only leaves the closing to others. The price is a slower failover for up to 20 s after such a sync.
+
+In the simulator, with syncs of up to 2 s, 8 seeds had 32 migrations. 17 terms were closed, 19 migrations timed out and 7 passed. Now it is none, 4 and 13. `voters_whose_disks_are_all_slow_seldom_close_their_term` keeps that.
+
 ## The simulation
 
 [`testing/sim/src/terms`](../testing/sim/src/terms/mod.rs) drives the real state machine, on two to seven voters and two other members. It began as a port of a model in Python, and adds slow syncs, large bundles, leaps of the steady clock and retirements.

@@ -5,10 +5,15 @@ use std::sync::Arc;
 
 use super::tally::Tally;
 use super::{Bundle, Context, Ground, Holding, Message, Output, Run, Task, Term, WINDOW_BYTES};
-use crate::ids::{MemberId, Micros, OriginId, SECOND};
+use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
 
 /// So that one voter with a bad link cannot end a sound term, it obeys others only after this silence.
 const LOYALTY: Micros = SECOND;
+
+/// The timers allow for a sync this long, and a slower one stretches them by at most the second time.
+const SYNC: (Micros, Micros) = (100 * MILLI, 1_500 * MILLI);
+/// A slow sync counts for this long, since a stopped acceptor times no more.
+const SYNC_MEMORY: Micros = 20 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Acceptor {
@@ -17,6 +22,10 @@ pub(super) struct Acceptor {
     /// These need not outlast the run, since no later one accepts in them.
     stopped: BTreeSet<OriginId>,
     current: Progress,
+    /// The bundle whose saving is being timed, and when that began.
+    timed: Option<((OriginId, u64), Micros)>,
+    /// The longest that one has lately taken, and when it ended.
+    slowest: (Micros, Micros),
 }
 
 /// It concerns the node's term.
@@ -90,7 +99,21 @@ impl Acceptor {
         self.current.accepted.note(from, slot);
     }
 
+    /// By how much its disk is slower than the timers assume.
+    pub fn slowness(&self, now: Micros) -> Micros {
+        let current = self.timed.map_or(0, |(_, began)| now - began);
+        self.recent_sync(now).max(current).saturating_sub(SYNC.0).min(SYNC.1)
+    }
+
+    fn recent_sync(&self, now: Micros) -> Micros {
+        if now < self.slowest.1 + SYNC_MEMORY { self.slowest.0 } else { 0 }
+    }
+
     pub fn on_saved(&mut self, cx: &Context, term: OriginId, slot: u64) {
+        if let Some((_, began)) = self.timed.take_if(|(it, _)| it.0 != term || it.1 <= slot) {
+            // One quick sync proves little, and a few do.
+            self.slowest = ((cx.now - began).max(self.recent_sync(cx.now) / 4 * 3), cx.now);
+        }
         if cx.ground.term().is_some_and(|it| it.id == term) {
             self.current.saved = self.current.saved.max(slot);
         }
@@ -109,6 +132,7 @@ impl Acceptor {
         {
             top += 1;
             cx.ask(Task::Save(bundle.clone()));
+            self.timed.get_or_insert(((term.id, top), cx.now));
             self.held.extend(self.current.early.remove(&top).map(|it| ((term.id, top), it)));
         }
         let slot = self.current.saved.max(cx.ground.applied());

@@ -12,6 +12,9 @@ const STAGGER: Micros = 300 * MILLI;
 /// A close takes four round trips, and a second proposer would make both start over. So a voter that has obeyed
 /// another leaves it this long.
 const GIVE_WAY: Micros = 1_200 * MILLI;
+/// A bundle takes up to this many syncs in a row until it is applied, and a decree the second number. If all disks are
+/// slow, a new term would be no quicker, and closers that did not wait would outbid each other for good.
+const SYNCS: (u64, u64) = (3, 4);
 /// A proposal gets this long before the next.
 const DECREE_TIME: Micros = SECOND;
 
@@ -68,10 +71,12 @@ impl Closer {
         // An answer stays true, but its node may since have lost what this one would have to fetch.
         self.answers.retain(|_, (_, came)| cx.now < *came + PATIENCE);
         let has_waited = |turn| {
-            cx.silence > SILENCE + turn
-                && self.gave_way_at.is_none_or(|at| cx.now > at + GIVE_WAY + turn)
+            cx.silence > SILENCE + SYNCS.0 * cx.slowness + turn
+                && self
+                    .gave_way_at
+                    .is_none_or(|at| cx.now > at + GIVE_WAY + SYNCS.1 * cx.slowness + turn)
         };
-        let turn = || rank.unwrap_or_else(|| cx.ground.rank()) * STAGGER;
+        let turn = || rank.unwrap_or_else(|| cx.ground.rank()) * (STAGGER + cx.slowness);
         let is_silent = has_waited(0) && has_waited(turn());
         if !(wish.is_some() || is_silent && cx.ground.voters().contains(&cx.me)) {
             return;

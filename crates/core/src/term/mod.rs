@@ -82,6 +82,8 @@ struct Context<'a> {
     /// How long ago the node applied a bundle. For an acceptor it is at least the time since the leader's last message,
     /// since repair may bring a dead leader's last bundles a second late.
     silence: Micros,
+    /// See [`Acceptor::slowness`].
+    slowness: Micros,
     out: Vec<Output>,
 }
 
@@ -207,7 +209,8 @@ impl Participant {
             self.contacted = now;
         }
         let silence = now - self.heard.min(self.contacted);
-        let mut cx = Context { now, me: self.me, ground, silence, out: Vec::new() };
+        let slowness = self.acceptor.slowness(now);
+        let mut cx = Context { now, me: self.me, ground, silence, slowness, out: Vec::new() };
         if is_new {
             self.closer = Closer::default();
             self.forwarder.on_term_ended(&cx);

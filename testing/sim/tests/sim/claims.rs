@@ -1,12 +1,14 @@
 //! Linearizable writes on whole engines.
 
+use std::cell::Cell;
+
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_core::term::Answer;
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Delete, Pad, Upsert};
 use meshrow_sim::world::{Mode, Settings, World};
 
-use crate::stage::{Outcome, Stage, play};
+use crate::stage::{Outcome, SEEDS, Stage, play};
 
 /// How long a claim takes, if it is decided.
 fn time_claim(world: &mut World, host: Host) -> Outcome<Option<Micros>> {
@@ -183,4 +185,20 @@ fn known_issue_a_claim_that_updates_a_row_of_a_large_write_stalls_its_term() {
         assert!(times.iter().any(|it| it.is_none_or(|it| it > SECOND)), "{times:?}");
         Ok(())
     });
+}
+
+/// Each sync takes up to 2 s. Closers that ended one term after another would outbid every other decree.
+#[test]
+fn voters_whose_disks_are_all_slow_seldom_close_their_term() {
+    let closed = Cell::new(0);
+    play(7, |world| {
+        time_claim(world, 0)?;
+        let before = world.counts["decree: term"];
+        world.settings.sync = 2 * SECOND;
+        world.run(30 * SECOND)?;
+        closed.set(closed.get() + world.counts["decree: term"] - before);
+        world.settings.sync = Settings::default().sync;
+        Ok(())
+    });
+    assert!(closed.get() < SEEDS, "{} terms were closed", closed.get());
 }

@@ -13,6 +13,8 @@
 **Its log had them too.** Every snapshot brought the last 4 MiB of log along, and could be [a minute old](second_joiner_gets_deleted_values.md). A joiner's image now has no log. Members' images keep theirs, since a member serves lagging peers from it, and a rebuilt node judges its stranded writes by it.
 A donor of 0.5.0 still sends its log, which the joiner drops. The price is that a joiner's change feed begins at its snapshot.
 
+That price was too high in a fleet that had no rows yet. A node that was later rebuilt from such a joiner found the founder's first transactions missing, could not tell that they had no rows, and so refused to replay stranded inserts without force. A test of replays failed one run in six for it, whenever the founder sealed before the others joined. So an image of a fleet without rows has the log again, as `a_joiner_gets_the_log_of_a_fleet_that_has_had_no_rows` shows.
+
 **So had its donor's replies.** We had assumed that an image held only live rows. A search of every byte of the joiner's directory found 300 of 300 deleted values that keyed writes had returned. The joiner deleted its donor's saved replies, but left their pages as they were. Deleting them there with `secure_delete` failed, since the zeros wait in the WAL. So the donor makes a joiner's image from a fork without them. A donor of 0.5.0 does not.
 
 **What a joiner must get.** A tombstone has its key, and a row's versions keep an update that a later insert hides. The conflict rule needs both until they are pruned.

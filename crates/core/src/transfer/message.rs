@@ -14,7 +14,7 @@ pub const CHUNK_BYTES: usize = 256 << 10;
 pub type ImageId = u64;
 
 /// An image is a SQLite file, or its changes since a base, and the latest transactions of its
-/// maker's log. One that is made for a joiner has none of those.
+/// maker's log. One that is made for a joiner has none of those, once the fleet has had a row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub id: ImageId,
@@ -127,7 +127,9 @@ impl Manifest {
     /// Whether it has nothing that was deleted before this member was admitted. A donor of 0.5.0 always
     /// adds its log, which the joiner then drops.
     pub fn suits_joiner(&self, joiner: MemberId) -> bool {
-        let is_bare = self.total_bytes == self.db_bytes || !self.fleet_state.has_format_6();
+        let is_bare = self.total_bytes == self.db_bytes
+            || !self.fleet_state.has_had_rows()
+            || !self.fleet_state.has_format_6();
         self.base.is_none() && is_bare && self.fleet_state.has_admitted(joiner)
     }
 

@@ -101,11 +101,14 @@ impl<'scope> Snapshots<'scope, '_> {
         let (context, donor) = (self.context, receiving.donor().clone());
         self.installing = Some(id);
         self.phases.whole = Instant::now();
-        let image = match receiving.finish() {
-            (Pages::Staged(staged), recent) => Received { staged, recent },
-            (Pages::Grafted(direct_install), mut recent) => {
-                // A donor of 0.5.0 sends a joiner its log too, with any deleted values in it.
-                recent.retain(|_| !self.is_joining);
+        let (pages, mut recent) = receiving.finish();
+        // A donor of 0.5.0 sends a joiner its log too, with any deleted values in it.
+        if self.is_joining && donor.has_had_rows() {
+            recent.clear();
+        }
+        let image = match pages {
+            Pages::Staged(staged) => Received { staged, recent },
+            Pages::Grafted(direct_install) => {
                 return self.spawn("snapshot-merge", move || {
                     let outcome = adopt::finish(context, donor, *direct_install, recent);
                     context.run.tell_snapshots(Input::Merged(id, outcome));

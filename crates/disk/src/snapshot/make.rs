@@ -109,10 +109,13 @@ pub fn serve(
 
 fn begin(context: &Context, id: ImageId, with_log: bool) -> Result<(Plain, Manifest), Error> {
     let Moment { pages, fleet_state, .. } = Moment::take(context.run)?;
-    let (blanked, tail) = match with_log {
-        true => (Blanked::new(pages.clone())?, recent_log(context.log, &fleet_state)),
-        false => (without_replies(pages.clone(), &context.dir.scratch())?, Vec::new()),
+    let blanked = match with_log {
+        true => Blanked::new(pages.clone())?,
+        false => without_replies(pages.clone(), &context.dir.scratch())?,
     };
+    // A log without rows hides nothing, and lets its holder prove that it has missed none.
+    let has_tail = with_log || !fleet_state.has_had_rows();
+    let tail = if has_tail { recent_log(context.log, &fleet_state) } else { Vec::new() };
     let (db_bytes, total_bytes) = (blanked.bytes(), blanked.bytes() + tail.len() as u64);
     Ok((
         Plain { id, pages, blanked, tail },

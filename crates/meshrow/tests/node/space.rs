@@ -432,6 +432,21 @@ fn a_node_that_joins_just_after_a_delete_has_the_values_in_none_of_its_files() {
     assert_joiner_gets_no_remnants(dir.path(), &donor, 100);
 }
 
+/// Without it, a node that is later rebuilt from this one could not judge its stranded inserts.
+#[test]
+fn a_joiner_gets_the_log_of_a_fleet_that_has_had_no_rows() {
+    let dir = tempfile::tempdir().unwrap();
+    let donor = start(&dir.path().join("a"), &[]);
+    donor.http.migrate("CREATE TABLE secret (id INTEGER PRIMARY KEY)").ok();
+    eventually("the fleet has sealed", || donor.http.status()["prune_point"] != 0);
+    let secret = format!("--secret-file={}", dir.path().join("a/secret").display());
+    let joiner = start(&dir.path().join("b"), &["--name=b", "--seed", &donor.peer, &secret]);
+    assert_eq!(joiner.http.status()["counters"]["snapshots_installed"], 1);
+    drop(joiner);
+    let mut segments = dir.path().join("b/log").read_dir().unwrap();
+    assert!(segments.any(|it| remnants(&it.unwrap().path()) > 0));
+}
+
 #[test]
 fn a_joiner_gets_no_deleted_value_that_its_donor_keeps_in_the_reply_to_a_keyed_write() {
     let dir = tempfile::tempdir().unwrap();

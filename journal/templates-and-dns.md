@@ -10,6 +10,8 @@
 | Run each query when any changes | Separate queries do not see one moment |
 | **Begin a new subscription to all the queries for each rendering** | Chosen. Its first step has every result, in order and from one moment. It costs about 2.5 µs a row, and rendering must visit each row anyway |
 
+With 5,000 rows, the command took 64% of the CPU and the node 36%, and no function over 5%. Four small changes together took the median from 22.1 to 23.3 ms down to 20.0 to 22.0, and p99 from 25 to 37 down to 22 to 28. That is three alternating runs of builds without LTO, which are slower than the figures above, and we did not time each alone. The node finds a row's id by the first bits of its hash, and skips a last pass over the rows. The command prints without copying, and frees the rows after it has written the files. To do much better, a subscription would have to say where a changed row belongs.
+
 A query's parameters may come from another's rows, so the set of queries is known only by rendering. A rendering stops at the first query whose result it lacks, and starts again with that one added. Going on with an empty result would take fewer rounds, but could reach a query in a branch that real rows never take. The price is the stream's limit of 64 queries.
 
 A row with a line break could add a directive to a configuration, and a NULL would print as a word. Both are errors by default. So one bad row holds all the files back until it is mended, which we prefer to a wrong file.

@@ -21,12 +21,19 @@ pub fn write(plan: &Plan, rows: &mut Rows, view: &View, listing: &mut Lines) -> 
         ids.push((xxh3_128(row.cells), false, row.id));
         Ok(())
     })?;
-    ids.sort_unstable();
+    ids.sort_unstable_by_key(|it| (it.0, it.2));
+    // Where the hashes with each value of their first bits begin, which leaves a few to search.
+    let shift = 127 - (ids.len() / 2 + 1).ilog2();
+    let mut starts = vec![0; (u128::MAX >> shift) as usize + 2];
+    ids.iter().for_each(|it| starts[(it.0 >> shift) as usize + 1] += 1);
+    (1..starts.len()).for_each(|at| starts[at] += starts[at - 1]);
     let mut take = |cells: &[u8]| {
         let hash = xxh3_128(cells);
+        let bucket = (hash >> shift) as usize;
+        let near = &mut ids[starts[bucket]..starts[bucket + 1]];
         let at =
-            ids.partition_point(|(other, listed, _)| *other < hash || *other == hash && *listed);
-        let (_, listed, id) = ids.get_mut(at).filter(|it| it.0 == hash)?;
+            near.partition_point(|(other, listed, _)| *other < hash || *other == hash && *listed);
+        let (_, listed, id) = near.get_mut(at).filter(|it| it.0 == hash)?;
         *listed = true;
         Some(*id)
     };
@@ -45,6 +52,9 @@ pub fn write(plan: &Plan, rows: &mut Rows, view: &View, listing: &mut Lines) -> 
         let found = kept.find_map(|cells: &Vec<u8>| Some((take(cells)?, cells)));
         found.map_or(Ok(()), |(id, cells)| listing.row(id, cells))
     })?;
+    if ids.iter().all(|it| it.1) {
+        return Ok(());
+    }
     rows.each(|Row { id, cells }| {
         match ids.binary_search_by_key(&(xxh3_128(cells), id), |it| (it.0, it.2)) {
             Ok(at) if ids[at].1 => Ok(()),

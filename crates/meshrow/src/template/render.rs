@@ -1,5 +1,6 @@
 //! Turns templates and results into text.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
@@ -15,7 +16,7 @@ use super::Job;
 use crate::target::read_text;
 
 /// The way of escaping for every file whose extension implies none.
-const ONE_LINE: AutoEscape = AutoEscape::Custom(std::borrow::Cow::Borrowed("one line"));
+const ONE_LINE: AutoEscape = AutoEscape::Custom(Cow::Borrowed("one line"));
 
 pub struct Templates {
     environment: Environment<'static>,
@@ -122,7 +123,13 @@ fn print(out: &mut Output, state: &mut State, value: &Value) -> Result<(), Error
     if value.is_none() {
         return Err(invalid("a value to print is NULL: test it with `is none`, or use coalesce()"));
     }
-    let text = value.to_string();
+    if value.is_integer() {
+        return Ok(write!(out, "{value}")?);
+    }
+    let text = match value.as_str().filter(|_| value.kind() == ValueKind::String) {
+        Some(text) => Cow::Borrowed(text),
+        None => Cow::Owned(value.to_string()),
+    };
     if !value.is_safe() && text.contains(|it: char| it.is_control() && it != '\t') {
         return Err(invalid(
             "a value to print has a line break or another control character: add `| safe` if it may",

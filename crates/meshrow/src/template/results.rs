@@ -17,13 +17,15 @@ pub struct Results {
     client: Client,
     queries: Vec<Statement>,
     subscription: Option<Subscription>,
+    /// The last results. Freeing them takes a while, so that waits until the files are written.
+    spent: Vec<(Statement, Value)>,
     /// Covers the last results, so that another node behind the same address gives no older ones.
     token: Option<String>,
 }
 
 impl Results {
     pub fn new(client: Client) -> Self {
-        Self { client, queries: Vec::new(), subscription: None, token: None }
+        Self { client, queries: Vec::new(), subscription: None, spent: Vec::new(), token: None }
     }
 
     /// Each template's text, as of now. A query's parameters may come from another's rows, so it can
@@ -43,6 +45,7 @@ impl Results {
                     }
                 },
             };
+            self.spent.clone_from(&known);
             let Attempt { used, texts } = templates.render(known);
             if let Some(texts) = texts? {
                 self.queries = used;
@@ -95,6 +98,7 @@ impl Results {
 
     /// Resolves once a result may have changed, which includes losing sight of it.
     pub async fn changed(&mut self) {
+        self.spent.clear();
         match &mut self.subscription {
             Some(subscription) => drop(subscription.next_all().await),
             None => std::future::pending().await,

@@ -64,6 +64,17 @@ These lost on paper, or in a model of 3,000 random histories. None was built.
 | A dead agent's row is gone everywhere, after its TTL | 1 s | 0.64 s |
 | An expired row is gone, on nodes that are well | 2 s | 1.0 s |
 
+A second set of runs, of the release's code, had four cores for each fleet and two for one. The machine's load was about 100. Seeds 7301 and 7302 of `faults` ran for 110 s, with 12 faults and 511 agents, and broke no promise. A first try at 7301 was ended by our limit of 150 s, before it had checked anything.
+
+| What | Target | Result |
+|---|---|---|
+| A dead agent's row is gone, after its TTL | 1 s | 0.64 s at most |
+| A killed or stopped machine is hidden | 10 s | 3.7 s at most |
+| One that is paused or cut off | 10 s | 7.1 s at most |
+| An expired row is gone, also with a member down | 2 s | 1.0 s at most |
+| 100,000 leases, with 400,000 renewals in 40 s | No write | No row was written. A renewal took 3 ms at p99 |
+| A million rows expire, on a shared disk: small writes' p99 | 250 ms | 220 ms, against 265 just before. They were gone in 23 s |
+
 In the simulator, a silent machine among 3 to 36 was hidden after 3.5 to 7.2 s.
 
 ## The round trips in `meshrow_members`

@@ -79,6 +79,7 @@ A small undo now costs its node's writes a round trip, which it did not before. 
 
 ## What is left
 
-- Any other undo that commits meanwhile makes it plan again, even one of other rows. After ten attempts it is refused.
-- A member that needs over 0.8 s to get a marker and answer can only be forced past.
+- Any other undo that commits meanwhile makes it plan again, even one of other rows. After ten attempts it is refused, as in `known_issue_that_an_undo_is_refused_while_undos_of_another_row_keep_committing`.
+- A member that needs over 0.8 s to get a marker and answer can only be forced past, as in `known_issue_that_an_undo_is_refused_if_a_member_never_answers_within_a_reservation`.
+- A write of 0.5.0 is refused if an undo by 0.5.0 has its rows, which `writes_of_the_previous_release_are_undone_at_the_new_format_unless_its_undo_has_their_rows` asserts.
 - An update that is stamped after the undo goes with a row that the undo deletes, as it does after any delete. [That is proved to be a limit](limits-of-the-design.md#an-update-that-misses-an-undo). The follow-ups used to bring that row back, which broke the promise that it stays deleted.

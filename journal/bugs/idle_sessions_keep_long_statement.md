@@ -4,6 +4,8 @@
 
 **How it shows.** With a budget of 256 MiB, 800 PostgreSQL sessions each run an unnamed statement whose text is 60 KB, and then idle. The node holds 164 MiB, and large work gets `overloaded`. Small reads still work.
 
-**Cause.** It has not been traced. Each session probably keeps its unnamed statement, at about 160 KB.
+**Cause.** A client may bind its unnamed statement again, so the session keeps both its text and its translation.
 
-**This is open.** No fix has been tried, and only the finder's script shows it.
+**This is open.** An idle session could drop the translation, and make it again when asked. The text would have to go to a file.
+
+**Test.** `known_issue_that_idle_sessions_keep_their_long_unnamed_statements`.

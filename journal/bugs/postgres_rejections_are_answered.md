@@ -45,4 +45,4 @@ We then ran 612 statements on a node and on PostgreSQL 15: 17 sources of a zero,
 
 **What may remain.** No design removes this kind, so keep comparing. A bound parameter that is too long for its column fails only if a row gets it, as under PostgreSQL's generic plans. A new index is not checked against rows that reach its node later. An index on a cast that may fail is refused though PostgreSQL takes it, and so is locking an outer join whose filter needs the nullable side in a less plain way.
 
-**Tests.** The module `rejections`, in the PostgreSQL suite.
+**Tests.** The module `rejections`, in the PostgreSQL suite. `known_issue_that_an_index_or_a_lock_which_postgresql_takes_is_refused` has the refusals that remain.

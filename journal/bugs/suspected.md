@@ -20,4 +20,5 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Delay | After a heal, one node of a side got the rows without a snapshot while its neighbour merged one. A test fails now and then for that. | [checks](../checks-of-0.6.0.md#a-test-that-fails-now-and-then) |
 | Check | Seed 2700001006 of 87f87ec2 fails `NoStaleAnswers`. One of three voters boots without writes that only a second and its clone held, and seems to count another old clone's answer. The check counts the booting voter as an image and discounts the clones, which is two of three unsound. So it seems to ask more than the fault model. The check is unchanged. | [starting](../starting.md) |
 | Delay | Beside one node's load of 10 MB on a link of 10 Mbit/s, some other origins' writes were 35 s late, in one run on starved cores. | [thin links](../thin-links-in-large-fleets.md#what-is-left) |
+| Status | A node that had just joined failed health for a moment when nine more joined, since the voters' seats were empty again. It was seen once. | |
 | Status | A link that was far too thin for the writes was not named within 30 s, in three runs of ten on a busy machine. | [thin links](../thin-links-in-large-fleets.md#what-is-left) |

@@ -189,3 +189,36 @@ fn writes_wait_only_for_the_answer_time_if_an_undo_stops_with_its_stamp_reserved
     // It goes on after all, and must not use that stamp.
     assert_eq!(history.finish().unwrap()["undos"], 1);
 }
+
+#[test]
+fn known_issue_that_an_undo_is_refused_if_a_member_never_answers_within_a_reservation() {
+    let mut history = History::with_a_row();
+    let mistake = history.write(0, 0, "u");
+    history.begin_undo(0, (mistake, false), false);
+    let step = || {
+        history.with(|it| {
+            it.cut_off = it.nodes[0].schedule.reserved().map(|_| 1).into_iter().collect()
+        });
+        history.advance(0)
+    };
+    let error = std::iter::repeat_with(step).flatten().next().unwrap().unwrap_err();
+    assert!(error.error.contains("absent members"), "{error}");
+    assert!(history.with(|it| it.counts.contains_key("reservations in vain")));
+}
+
+#[test]
+fn known_issue_that_an_undo_is_refused_while_undos_of_another_row_keep_committing() {
+    let mut history = History::with_a_row();
+    let (mistake, other) = (history.write(0, 0, "u"), history.write(1, 1, "i"));
+    history.begin_undo(0, (mistake, false), false);
+    let mut stands = true;
+    let step = || {
+        if history.with(|it| it.nodes[0].schedule.reserved().is_none()) {
+            stands = !stands;
+            history.undo_now(1, (other, stands), false).unwrap();
+        }
+        history.advance(0)
+    };
+    let error = std::iter::repeat_with(step).flatten().next().unwrap().unwrap_err();
+    assert!(error.error.contains("other undos kept coming first"), "{error}");
+}

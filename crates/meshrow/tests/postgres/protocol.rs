@@ -430,3 +430,22 @@ async fn a_parameter_of_text_cannot_hold_a_nul() {
     let insert = "INSERT INTO things (id) VALUES ($1)";
     assert_eq!(state(client.execute(insert, &[&"a\0b"]).await), "22021");
 }
+
+#[test]
+fn known_issue_that_idle_sessions_keep_their_long_unnamed_statements() {
+    let cluster = Cluster::empty(1, &["--memory-mb=256"]);
+    let (mut client, large) = (cluster.raw("n0"), "SELECT length(randomblob(20000000))");
+    client.simple("SET meshrow.dialect = sqlite").unwrap();
+    client.simple(large).unwrap();
+    let (long, mut idle) = (format!("SELECT length('{}')", "x".repeat(400_000)), Vec::new());
+    let refusal = loop {
+        assert!(idle.len() < 400, "they leave room");
+        let mut more = Vec::from_iter((0..10).map(|_| cluster.raw("n0")));
+        let ran = more.iter_mut().try_for_each(|it| it.extended(&long, &[], false).map(drop));
+        idle.extend(more);
+        if let Err(refusal) = ran.and_then(|()| client.simple(large)) {
+            break refusal;
+        }
+    };
+    assert!(refusal.state.starts_with("53"), "{refusal:?} after {}", idle.len());
+}

@@ -299,6 +299,19 @@ fn an_outer_join_can_be_locked_if_its_filter_needs_both_rows() {
 }
 
 #[test]
+fn known_issue_that_an_index_or_a_lock_which_postgresql_takes_is_refused() {
+    let cases: Cases = &[
+        (
+            "CREATE TABLE d (k int PRIMARY KEY, doc jsonb); CREATE INDEX i ON d (((doc->>'n')::int))",
+            "0A000",
+        ),
+        ("CREATE INDEX i ON t ((10 / id))", "0A000"),
+        ("SELECT id FROM t LEFT JOIN p ON n > id WHERE n IN (1, 2) FOR UPDATE", "0A000"),
+    ];
+    check(&mut start().1, cases);
+}
+
+#[test]
 fn an_operator_or_a_type_that_postgresql_lacks_is_rejected() {
     check(&mut start().1, SPELLINGS);
 }

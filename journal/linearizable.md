@@ -122,6 +122,16 @@ A back-off after failed proposals would still close each new term. So an accepto
 
 In the simulator, with syncs of up to 2 s, 8 seeds had 32 migrations. 17 terms were closed, 19 migrations timed out and 7 passed. Now it is none, 4 and 13. `voters_whose_disks_are_all_slow_seldom_close_their_term` keeps that.
 
+On seven real processes it only moves the limit. These are single runs, with every sync delayed by half to one and a half times the given time:
+
+| Delay | A migration, before | Now |
+|---|---|---|
+| 0.4 s | 11.5 s, and a term was closed | 11.9 s |
+| 0.6 s | No answer in 60 s | 18.6 s |
+| 1 s | No answer in 60 s | The same. Without a linearizable table it took 24 s |
+
+**That last case is open,** and is not traced. A real decree takes over 20 syncs' time, against the four that closers allow each other. It has no test.
+
 ## The simulation
 
 [`testing/sim/src/terms`](../testing/sim/src/terms/mod.rs) drives the real state machine, on two to seven voters and two other members. It began as a port of a model in Python, and adds slow syncs, large bundles, leaps of the steady clock and retirements.

@@ -8,12 +8,12 @@
 |---|---|---|
 | [A block's snapshot hid an acknowledged linearizable write](bugs/snapshot_hides_linearizable_write.md) | Reading | Fixed |
 | Rows that a keyed linearizable write had returned stayed in dumps, backups and new nodes after their delete, though the manual said otherwise | A probe of backups | Dumps now leave `meshrow_outcomes` out. The rest is in the manual, since a retry on any node needs those rows |
-| With a linearizable table and syncs of a second, closers of terms outbid all other decrees. A migration on seven voters got no answer in 60 s, and took 20 s without such a table | The first run of 50 nodes | Handed to the author of the terms |
+| With a linearizable table and syncs of a second, closers of terms outbid all other decrees. A migration on seven voters got no answer in 60 s, and took 20 s without such a table | The first run of 50 nodes | Eased: syncs of 0.6 s now let it pass. The rest is a known issue |
 | The manual said that the leader runs again every block that reads a linearizable table, and that only a write on another node can overwrite a claim's plain rows | Reading | The manual is mended |
 
 The checker had two faults.
 
-- **It asked for more than the manual gives,** once it could cut the power. It could boot three voters of seven, and keep a fourth away until that was retired. [Decrees then pause](../docs/internals/consensus.md#when-voters-restart). It could also lose two disks while a third node booted, and then the fleet asks an operator before it lets the last go. After 25 s the checker now does what the manual says: it brings the absent node back, or gives `--disk-lost` for a disk that it did destroy. It does so only in a round with those faults, and only if the fleet itself names that cause. No limit has changed, and no write is excused. One looseness is that a node counts as booted for the whole round.
+- **It asked for more than the manual gives,** once it could cut the power. It could boot three voters of seven, and keep a fourth away until that was retired. [Decrees then pause](../docs/internals/consensus.md#when-voters-restart). It could also lose two disks while a third node booted, and then the fleet asks an operator before it lets the last go. After 25 s the checker now does what the manual says: it brings the absent node back, or gives `--disk-lost` for a disk that it did destroy. It does so only in a round with those faults, and only if the fleet itself names that cause. No limit has changed, and no write is excused. A second reader accepted this, and named what it eases: in such a round pruning may need an operator, and a node counts as booted even once it has recovered.
 - **It gave an error and no verdict if no node answered at the end.** That now breaks `converges`, and the other checks still report.
 
 ## The search for an order
@@ -74,6 +74,7 @@ Every check that is not about time held in all five, apart from that one read of
 | 264f75b1, e83af2ea | Nine nodes with nothing but power cuts and losses, seed 7302, three times | **Failed,** each time in a wait that the checker did not yet end. These runs built its remedies |
 | e83af2ea | The same, seed 7303 | Passed, and needed none |
 | e83af2ea | The same with all the remedies, seeds 7302, 7304 and 7305 | Passed. The first two needed one each |
+| e83af2ea | The same, seeds 7302 and 7306 to 7309, six runs | One passed. We stopped five, of which three had shown why a remedy sometimes did not come: the checker gave up on its question after 15 s. It now sets a timeout |
 
 No other promise was broken in any of them.
 

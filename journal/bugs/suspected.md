@@ -22,3 +22,4 @@ These come from reading the code, or were seen once or twice. None has a test or
 | Delay | Beside one node's load of 10 MB on a link of 10 Mbit/s, some other origins' writes were 35 s late, in one run on starved cores. | [thin links](../thin-links-in-large-fleets.md#what-is-left) |
 | Status | A node that had just joined failed health for a moment when nine more joined, since the voters' seats were empty again. It was seen once. | |
 | Status | A link that was far too thin for the writes was not named within 30 s, in three runs of ten on a busy machine. | [thin links](../thin-links-in-large-fleets.md#what-is-left) |
+| Delay | While booted voters wait for an absent one, `/v1/schema?agreed=true` without a timeout took over 40 s to be refused in half of the tries, and otherwise 10 s. It seems to take a voter for one whose disk is slow. | [checks](../release-checks.md#every-run) |

@@ -113,7 +113,9 @@ impl Nemesis<'_> {
         let unsure = self.booted.union(&self.victims).filter(is_other).count();
         let is_documented =
             self.booted.iter().any(|it| is_other(&it)) && unsure >= voters.len() / 2;
-        let refusal = || format!("{:?}", self.catch_up_on_decrees(url));
+        // Without a timeout, the node may wait for longer than this client.
+        let ask = self.recorder.http.get(url, "/v1/schema?agreed=true&timeout=5");
+        let refusal = || format!("{:?}", self.runtime.block_on(ask));
         if is_documented && refusal().contains("restarted and waiting") {
             self.away.remove(&awaited);
             self.revive()?;

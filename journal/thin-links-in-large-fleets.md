@@ -63,8 +63,8 @@ The simulator had broken a connection at every cut, however short. A cut of unde
 - **900 nodes.** As the link narrows, nearly every answer out of the region is lost, so all senders turn to a second entry and send their last batches again, by TCP. That is about 2 s of the whole link, and its spare room needs far longer. [A patch](../experiments/broadcast/said-full.patch) excuses a region that has called its own way full, and holds back pulls. It took the p99 from 3.2 s to 2.3, and lag was falling as the run ended. But that word is mostly lost with the answers. Try not resending to a second entry until it has answered.
 - **A real death behind a thin link** still has every node probe it. Liveness would have to be judged once for each region.
 - **Beside another node's load of 10 MB,** other origins' p99 on real processes was 125 to 225 ms in four runs before this work, and 135 to 249 in five after it. It was a little worse in each of three pairs. But in one run after it, on starved cores, some were 35 s late. That is untraced, and may be new.
-- **Status does not always name a link that is far too thin.** [A test](../experiments/broadcast/long-positions.patch) offers a link of 0.2 Mbit/s up to five times that. In three runs of ten, side by side on a busy machine, the warning did not come within 30 s. Perhaps too few answers cross for the exit to lower its limit, or the starved test wrote too little.
-- **A small fleet gains nothing by asking for fewer positions,** and a node there that is behind may overstate its staleness by some seconds. The same patch confines that to fleets of 100 origins. The simulator has not run on it.
+- **Status does not always name a link that is far too thin.** [A test](../experiments/broadcast/named-link.patch) offers a link of 0.2 Mbit/s up to five times that. In three runs of ten, side by side on a busy machine, the warning did not come within 30 s. Perhaps too few answers cross for the exit to lower its limit, or the starved test wrote too little.
+- **A fleet of 100 origins or more asks for fewer positions over a thin link,** so a node there that is behind may overstate its staleness by some seconds. Smaller fleets gain nothing by that, and ask as usual.
 - **Good links have not been timed** against 0.5.0 since these changes.
 - **3,000 nodes have not been run.** There a position would have about 10 kB, and a thin region's few questions alone would take a sixth of its link.
 - **The first second or two after a sudden narrowing** is mostly 0.3 to 0.8 s late. A sender needs a round trip to notice, and over half of what it sends meanwhile is lost. Only more spare room would shorten that: compressing batches on a thin link is the next thing to try.

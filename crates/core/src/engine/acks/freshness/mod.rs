@@ -23,6 +23,7 @@ use crate::engine::node::Node;
 use crate::fleet_state::{Awaited, FleetState};
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::wire::Message;
+use crate::wire::abridged::WORTH_ABRIDGING;
 use crate::wire::freshness::{Answer, PeerTime, Question};
 
 const PERIOD: Micros = SECOND;
@@ -169,8 +170,10 @@ impl Freshness {
         let head = node.head_of_group().filter(|head| *head != node.member);
         let staleness = self.staleness(node, consensus, now).unwrap_or(Micros::MAX);
         // A region that is behind its thin link is stale as a whole, and their answers would keep it so.
-        let sharers = if head.is_some() { node.overlay.sharers(now.steady) } else { 1 };
-        let is_behind = !self.ahead.is_empty() && node.overlay.has_thin_link(now.steady);
+        let is_thrifty = are_positions_dear(node, now.steady);
+        let sharers =
+            if is_thrifty && head.is_some() { node.overlay.sharers(now.steady) } else { 1 };
+        let is_behind = is_thrifty && !self.ahead.is_empty();
         let one_in = sharers * if is_behind { BEHIND_THRIFT } else { 1 };
         let relies = head.is_some() && staleness < RELIES_WITHIN
             || staleness >= THRIFTY_WITHIN && one_in > 1 && node.rng.usize(..one_in) > 0;
@@ -192,7 +195,7 @@ impl Freshness {
             let member = node.durable.member(*id);
             member.is_some_and(|it| node.member_info.is_in_other_region(&it.member_info))
         };
-        let is_home_thin = node.overlay.has_thin_link(now);
+        let is_home_thin = are_positions_dear(node, now);
         let is_dear =
             |id: &MemberId| (is_home_thin || self.spared.contains_key(id)) && is_abroad(id);
         let last_asked =
@@ -217,7 +220,7 @@ impl Freshness {
                 stale: self.staleness(node, consensus, now),
                 time: PeerTime { run: node.origin.0 as u32, steady: now.steady },
                 may_share_seat: node.may_share_seat(),
-                has_thin_link: node.overlay.has_thin_link(now.steady),
+                has_thin_link: are_positions_dear(node, now.steady),
             })
         })
     }
@@ -273,6 +276,11 @@ impl Freshness {
         let is_known = consensus.recovered() || !node.may_share_seat();
         node.moved_at.take_if(|at| is_known && is_fresh_since(*at));
     }
+}
+
+/// Whether its region has a thin link, and the fleet so many origins that positions matter there.
+fn are_positions_dear(node: &Node, now: Micros) -> bool {
+    node.overlay.has_thin_link(now) && node.durable.origins().len() >= WORTH_ABRIDGING
 }
 
 fn as_witness(node: &Node, consensus: &Consensus) -> Me {

@@ -55,7 +55,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | What do we take from other systems? | [Prior art](prior-art.md) |
 | Which write wins? | [Merge rule](merge-rule.md), [Clocks](clocks.md), [SQL's time](sql-time.md), [Deletes](deletes.md) |
 | When may a tombstone go? | [Sealing](sealing.md), [Absence](absence.md) |
-| How does a write reach every node? | [Broadcast](broadcast.md), [Three planes](three-planes.md), [Mending](mending.md), [Bad links](full-links.md), [What keeps a thin link full](thin-links-in-large-fleets.md) |
+| How does a write reach every node? | [Broadcast](broadcast.md), [Three planes](three-planes.md), [Mending](mending.md), [Bad links](full-links.md), [What keeps a thin link full](thin-links-in-large-fleets.md), [False jams](false-jams.md) |
 | TCP, QUIC or UDP? | [Transport](transport.md), [Datagrams](datagrams.md), [Narrow paths](narrow-paths.md), [Lossy or full](lossy-or-full.md) |
 | How does a node catch up? | [Catch-up](catch-up.md), [Jams](jams.md), [Slow replay](slow-replay.md) |
 | How does much data cross regions? | [Parallel transfer](parallel-transfer.md), [Swarm](swarm.md) |

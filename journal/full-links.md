@@ -105,6 +105,6 @@ We first took `reed-solomon-simd`. With it the simulation had not ended after se
 - **A link that flaps twice a second** has a p99 of 650 ms. In the model each cut breaks its connections, and the answers that wait for new ones probably pass for a queue.
 - **A bulk edit holds up its origin's later writes** for as long as the spare room needs. That is probably why two seeds of six had a spell of 1.5 and 6 s on the link of 1.3 copies.
 - **The hand-over ends to see whether it is still needed,** which makes that region's writes late for a second or two, every 16 minutes at best.
-- **A starved machine looks like a queue,** so spare copies to it stop. An entry's death in such a region then costs a detour or a second, and not a few milliseconds.
+- **A starved machine looked like a queue,** and still does [where the transport cannot vouch for the path](false-jams.md). Spare copies to it then stop. An entry's death in such a region then costs a detour or a second, and not a few milliseconds.
 - **A backlog** still reaches many regions through [a tree of pulls](bugs/heavy_data_reaches_many_regions_late.md). Its author could push it instead, handing each batch to another region to copy, as it does with live loads. That uses every uplink in two hops. It needs a window of about 8 MiB, so that inboxes keep what comes out of order, and pulls must stand aside meanwhile.
 - **Decrees** still [lie in their publisher's order](bugs/schema_change_behind_large_write_delays_others.md). A way of their own would not be enough for a schema change, which promise 5 puts after its node's earlier writes. There, a write must depend only on changes to its own tables. Seals and other decrees could go in a second origin of each voter, but reports, seals and the end of a run all assume one origin for each run. Neither is built.

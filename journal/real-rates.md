@@ -123,7 +123,7 @@ Two cores run none of the new code, so their rows show the noise.
 
 ## The stalls that remain
 
-**The transport takes a sound path for lossy, and then holds a busy origin to its window of datagrams.** The queue that this makes in the sender passes for a jam, so pushes are withheld, and the pull waits 2 s. Nothing is fixed yet.
+**The transport takes a sound path for lossy, and then holds a busy origin to its window of datagrams.** The queue that this makes in the sender passes for a jam, so pushes are withheld, and the pull waits 2 s. [Later work](false-jams.md) fixed that.
 
 We ran 52c8f92e with counters, on two nodes 96 ms apart by round trip, on a busy machine. Of nine runs at 30,000 to 55,000 rows a second, two had the stall: p99 lags of 2,199 and 2,160 ms, the second with a median of 58.
 

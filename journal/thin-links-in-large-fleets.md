@@ -58,14 +58,28 @@ The simulator had broken a connection at every cut, however short. A cut of unde
 - **A helper that refuses detours into a link that it sees overflow.** It sees that a round trip after the burst.
 - **Waiting 3 s before the transport's first cut.** A path that has both a queue and loss of its own then took too long to be recognised.
 
+## Keeping a silent entry
+
+We had blamed the batches that go again to a second entry. So [a patch](../experiments/broadcast/understudy.patch) keeps a silent entry for 3 s, unless the next one answers promptly. With `X=27` it also holds back pulls, and sends no spare copy to an entry whose answer is overdue. These are single runs at 1.3 copies.
+
+| p99 in ms over the thin links, from 5 s after they narrow | Without | With |
+|---|---|---|
+| 300 nodes in 20 regions | 133 | 131 |
+| 900 in 60: 16 s without, and 10 s with | 4,788 | 4,208 |
+
+**It lost.** The first plane's batches no longer went by TCP, but the link stayed full, and the first two seconds' writes were 6 s late and not 2 to 3. The spare room is 0.9 Mbit/s. While the link is troubled, answers, probes, summaries, positions and pulls take 1 to 2 of it, and no one kind has most. After 3 s of that, origins are left to pulls, which need ten more seconds.
+
+So trimming one kind of message will not do. Each of 59 regions has its own dealings with the thin one, and their sum is the load. Only serving it from one neighbour would remove that.
+
+The model also repeats a lost datagram each round trip for a second, where the real transport repeats no more than have arrived. It so offered the link over ten times its rate, and may make this case look worse than it is.
+
 ## What is left
 
-- **900 nodes.** As the link narrows, nearly every answer out of the region is lost, so all senders turn to a second entry and send their last batches again, by TCP. That is about 2 s of the whole link, and its spare room needs far longer. [A patch](../experiments/broadcast/said-full.patch) excuses a region that has called its own way full, and holds back pulls. It took the p99 from 3.2 s to 2.3, and lag was falling as the run ended. But that word is mostly lost with the answers. Try not resending to a second entry until it has answered.
+- **900 nodes.** As the link narrows, nearly every answer out of the region is lost, so all senders turn to a second entry and send their last batches again, by TCP. That is about 2 s of the whole link, and its spare room needs far longer. [A patch](../experiments/broadcast/said-full.patch) excuses a region that has called its own way full, and holds back pulls. It took the p99 from 3.2 s to 2.3, and lag was falling as the run ended. But that word is mostly lost with the answers. [Keeping the first entry](#keeping-a-silent-entry) failed too.
 - **A real death behind a thin link** still has every node probe it. Liveness would have to be judged once for each region.
-- **Beside another node's load of 10 MB,** other origins' p99 on real processes was 125 to 225 ms in four runs before this work, and 135 to 249 in five after it. It was a little worse in each of three pairs. But in one run after it, on starved cores, some were 35 s late. That is untraced, and may be new.
+- **Beside another node's load of 10 MB,** other origins' p99 on real processes was 125 to 225 ms in four runs before this work, and 135 to 249 in five after it. It was a little worse in each of three pairs. But in one run after it, on starved cores, some were 35 s late. [Later work](false-jams.md#beside-a-load-on-a-thin-link) took that up.
 - **Status does not always name a link that is far too thin.** [A test](../experiments/broadcast/named-link.patch) offers a link of 0.2 Mbit/s up to five times that. In three runs of ten, side by side on a busy machine, the warning did not come within 30 s. Perhaps too few answers cross for the exit to lower its limit, or the starved test wrote too little.
 - **A fleet of 100 origins or more asks for fewer positions over a thin link,** so a node there that is behind may overstate its staleness by some seconds. Smaller fleets gain nothing by that, and ask as usual.
-- **Good links have not been timed** against 0.5.0 since these changes.
 - **3,000 nodes have not been run.** There a position would have about 10 kB, and a thin region's few questions alone would take a sixth of its link.
 - **The first second or two after a sudden narrowing** is mostly 0.3 to 0.8 s late. A sender needs a round trip to notice, and over half of what it sends meanwhile is lost. Only more spare room would shorten that: compressing batches on a thin link is the next thing to try.
 - A better design for all of these may be to serve a thin region from one neighbour's entry, which has every write in one batch already. The link would then have one sender and few headers.

@@ -19,10 +19,10 @@ pub mod shadows;
 
 pub use durable::drain::{Lease, ReadKind};
 pub use durable::{
-    Admission, Blanked, Companions, DirectInstall, Durability, Exposure, PageScan, PageSnapshot,
-    Pages, Publication, Rescued, ShownCommit, ShownPages, Usage, consolidate, disconnect_orphans,
-    disconnect_readers, has_lost_name, is_hidden, remove_imprint, repair, replace_spare_pages,
-    rescue,
+    Admission, Blanked, Companions, DirectInstall, Durability, Exposure, Packing, PageScan,
+    PageSnapshot, Pages, Publication, Rescued, ShownCommit, ShownPages, Usage, consolidate,
+    disconnect_orphans, disconnect_readers, has_lost_name, is_hidden, remove_imprint, repair,
+    replace_spare_pages, rescue,
 };
 pub use error::{Error, MAX_ROW_BYTES, Result, unknown_time};
 pub use file::copy::WriteBehind;

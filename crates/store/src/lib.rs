@@ -32,10 +32,10 @@ pub use meshrow_budget::{Spool, budget, give_back};
 pub use meshrow_file::file::cold::{pages_read_ahead, set_machine_memory};
 pub use meshrow_file::{
     Admission, Alarm, Arrived, Blanked, Companions, DirectInstall, Durability, Error, Exposure,
-    Lease, MAX_ROW_BYTES, PageScan, PageSnapshot, Pages, Publication, ReadKind, Rescued, Result,
-    ShownPages, StagedFile, Usage, WriteBehind, allow_restart, check_structure, check_trees,
-    consolidate, disconnect_orphans, disconnect_readers, has_lost_name, has_restarted, is_hidden,
-    keep_temporary_files_in, open_to_read, open_to_salvage, prepare_restart, read_meta,
+    Lease, MAX_ROW_BYTES, Packing, PageScan, PageSnapshot, Pages, Publication, ReadKind, Rescued,
+    Result, ShownPages, StagedFile, Usage, WriteBehind, allow_restart, check_structure,
+    check_trees, consolidate, disconnect_orphans, disconnect_readers, has_lost_name, has_restarted,
+    is_hidden, keep_temporary_files_in, open_to_read, open_to_salvage, prepare_restart, read_meta,
     remove_imprint, repair, replace_spare_pages, rescue, shadow, unknown_time,
 };
 use meshrow_file::{durable, file, integrity, pager, shadows};

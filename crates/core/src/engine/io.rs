@@ -95,6 +95,9 @@ pub enum Event {
     Unreachable(Address),
     /// The seed addresses resolved differently.
     Seeds(Vec<Address>),
+    /// The writer has applied these peers' transactions, and goes on while they wait for a slow sync. They are
+    /// neither saved nor shown. This is only a hint, and comes before their commit.
+    Unsynced(Vec<Txn>),
     /// The writer synced and committed these, its own included, in this order. It must report
     /// every transaction that it applies to its fleet state.
     Committed(Vec<Txn>),

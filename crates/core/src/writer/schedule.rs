@@ -61,6 +61,8 @@ pub struct Schedule<W> {
     replication_since: Option<Duration>,
     /// Since when every batch has left jobs for the next.
     behind_since: Option<Duration>,
+    /// See [`set_stride`](Self::set_stride).
+    stride: Duration,
     /// How long the last batch's sync held the writer up, and how long they usually take.
     sync_time: Duration,
     usual_sync_time: Duration,
@@ -82,6 +84,7 @@ impl<W> Default for Schedule<W> {
             was_client: false,
             replication_since: None,
             behind_since: None,
+            stride: Duration::ZERO,
             sync_time: Duration::ZERO,
             usual_sync_time: Duration::ZERO,
         }
@@ -219,13 +222,19 @@ impl<W: Write> Schedule<W> {
     /// When a batch that begins now stops taking jobs.
     pub(super) fn deadline(&mut self, now: Duration) -> Duration {
         self.advance(now);
-        now + (self.sync_time * SYNC_TIMES).clamp(LONGEST.0, LONGEST.1)
+        now + (self.sync_time * SYNC_TIMES).max(self.stride).clamp(LONGEST.0, LONGEST.1)
     }
 
     /// How long other work may hold up a write's reply. A writer that is behind gains by longer
     /// batches, so this grows with the time for which it has been.
     pub(super) fn patience(&self) -> Duration {
-        LEAST_PATIENCE.max(self.behind_since.map_or(Duration::ZERO, |since| (self.now - since) / 2))
+        let behind = self.behind_since.map_or(Duration::ZERO, |since| self.now - since);
+        LEAST_PATIENCE.max(self.stride).max(behind / 2)
+    }
+
+    /// Batches begin this far apart, so each may take as long.
+    pub fn set_stride(&mut self, stride: Duration) {
+        self.stride = stride;
     }
 
     /// A batch has taken its last job.

@@ -35,6 +35,8 @@ use crate::{Error, Found, Written};
 
 /// A job that takes longer than this may have been preempted.
 const SURELY_WORKING: Duration = Duration::from_micros(500);
+/// Behind such a sync, the engine hears of a batch at once too, so that it can hand over more.
+const SLOW_SYNC: Duration = Duration::from_millis(8);
 
 /// What became of a client's write, unless the disk failed.
 enum Done {
@@ -244,6 +246,10 @@ impl Storage for Batch<'_> {
         let sync_time = self.publisher.make_room()?;
         let (flight, ended) = self.replica.hand_over()?;
         let (txns, replies) = (std::mem::take(&mut batch.txns), std::mem::take(&mut batch.replies));
+        let peers = txns.iter().filter(|txn| txn.id().origin != self.origin);
+        if sync_time.max(self.publisher.delay()) >= SLOW_SYNC && peers.clone().next().is_some() {
+            self.shared.emit(self.origin, Event::Unsynced(peers.cloned().collect()));
+        }
         let news = self.news(Committed { txns, replies, has_skipped: batch.has_skipped });
         self.publisher.hand_over(Job { flight, ended, position: self.replica.log.end(), news });
         self.shared.stats.lock().overlapped += 1;

@@ -48,8 +48,6 @@ const REPORT_HELD_READ: Duration = Duration::from_secs(10);
 const LOOK_AT_HELD_READ: Duration = Duration::from_secs(2);
 /// While reads wait for a checkpoint, it is taken a step further this often.
 const TEND_EVERY: Duration = Duration::from_millis(2);
-/// While the publisher is busy, batches begin at least this far apart. They would share its next sync anyway.
-const LEAST_OVERLAPPED: Duration = Duration::from_millis(2);
 /// An idle writer looks this often whether the publisher is stuck.
 const LOOK_AT_PUBLISHER: Duration = Duration::from_millis(20);
 /// How many version entries one pruning step looks at.
@@ -158,16 +156,18 @@ impl<'a> Writer<'a> {
             }
             self.do_chores()?;
             *self.shared.busy_since.lock() = self.publisher.busy_since();
-            self.publisher.await_shown_until(last_began + LEAST_OVERLAPPED);
+            self.publisher.await_shown_until(last_began + self.publisher.stride());
             let has_jobs = self.wait()? && self.keep_room()?;
             self.shared.busy_since.lock().get_or_insert_with(Instant::now);
             if has_jobs {
                 last_began = Instant::now();
                 let Self { shared, member, witness, replica, author, room, publisher, .. } = self;
                 let format = replica.fleet_state.format();
+                let stride = publisher.stride();
                 let (began, mut queue) = (now(), shared.queue.lock());
                 let is_alone = queue.schedule.jobs() == 1 && queue.schedule.has_only_new_writes();
                 queue.gathering.before_batch(began);
+                queue.schedule.set_stride(stride);
                 drop(queue);
                 Batch::new(shared, *witness, replica, author, room, publisher).run()?;
                 let ended = now();

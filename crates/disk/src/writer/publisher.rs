@@ -29,6 +29,9 @@ use crate::{Error, Written};
 
 /// The writer waits once this many batches do. It looks for each page in all of them.
 const MOST_WAITING: usize = 6;
+/// With a stride of this part of the delay, that many batches outlast two syncs.
+const DELAY_PER_STRIDE: u32 = 3;
+const STRIDE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(80));
 
 pub type Answer = (Reply, Result<Written, ApiError>);
 
@@ -108,6 +111,17 @@ impl Publisher {
     /// When it got the oldest batch that it still has.
     pub fn busy_since(&self) -> Option<Instant> {
         self.desk.state.lock().since.front().copied()
+    }
+
+    /// How long that batch has waited.
+    pub fn delay(&self) -> Duration {
+        self.busy_since().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// How far apart batches should begin while it is busy. Those that queue up share one sync, and short
+    /// ones would fill its places long before a slow sync has ended.
+    pub fn stride(&self) -> Duration {
+        (self.delay() / DELAY_PER_STRIDE).clamp(STRIDE.0, STRIDE.1)
     }
 
     /// Waits until it has room for a job, and gives the time that the last sync took.

@@ -12,8 +12,8 @@ use meshrow_core::txn::Txn;
 use meshrow_core::wire::Want;
 use meshrow_log::Reader;
 use meshrow_model::{ApiError, Code};
-use meshrow_store::Database;
 use meshrow_store::budget::free_disk;
+use meshrow_store::{Database, Packing};
 
 use crate::recovery::full;
 use crate::writer::Writer;
@@ -37,6 +37,8 @@ const AMPLE_BATCH: u64 = 1 << 30;
 const FOR_FRAGMENTS: u64 = 16 << 20;
 /// A transaction that did not fit is tried again after this long, or once there is a quarter more room.
 const TRY_AGAIN: Duration = Duration::from_secs(30);
+/// Until this format a node may go back to a release that cannot read packed patches.
+const PACKED_PATCHES: u32 = 6;
 
 pub struct Room {
     /// The most that a batch's pages may take.
@@ -210,6 +212,8 @@ impl Writer<'_> {
         self.room.next_look =
             now + LOOK_EVERY * if share.min(self.room.share) < AMPLE_SHARE { 1 } else { 8 };
         self.replica.db.limit_files(share);
+        let may_pack = self.replica.fleet_state.format() >= PACKED_PATCHES;
+        self.replica.db.pack_patches(if may_pack { Packing::WhenSlow } else { Packing::Never });
         let is_in_the_way = !self.room.postponed.is_empty() && usage.wal > LEAST_SHARE;
         let is_held =
             (usage.wal_file > 2 * share || is_in_the_way) && !self.replica.db.cut_wal()?;

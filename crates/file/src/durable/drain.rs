@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 use meshrow_model::{ApiError, Code};
 use parking_lot::{Condvar, Mutex};
 
+use super::Packing;
+
 /// The log's limit, on a disk with room.
 pub const MAX_WAL_BYTES: u64 = 1 << 30;
 /// New reads wait this long for each MiB that the log has, so they seldom wait for long.
@@ -54,6 +56,7 @@ pub struct Drain {
     written: AtomicU64,
     /// What the log, and the journals too, may take of the disk.
     room: AtomicU64,
+    packing: Mutex<Packing>,
     /// How often a repair has taken the file back to before a commit that it had shown.
     setbacks: AtomicU64,
 }
@@ -203,6 +206,14 @@ impl Drain {
 
     pub fn room(&self) -> u64 {
         self.room.load(Relaxed)
+    }
+
+    pub fn packing(&self) -> Packing {
+        *self.packing.lock()
+    }
+
+    pub fn set_packing(&self, packing: Packing) {
+        *self.packing.lock() = packing;
     }
 
     pub fn set_limit(&self, bytes: u64) {

@@ -8,25 +8,32 @@
 //!
 //! A record has these parts:
 //!
-//! - Head: The format (1); the WAL's two salts as one number, and how many of its frames the record
+//! - Head: The format (1 or 2); the WAL's two salts as one number, and how many of its frames the record
 //!   reaches; the page size; the database's length in pages.
 //! - Each patch: The page number; the hash of the patched page; the length of its runs; the runs.
 //! - Each run: How many 8-byte words to skip, how many follow, and those words.
 //! - End: 0, and the hash of the record so far.
+//!
+//! A record of format 2 has [bundles](super::bundle) in the place of patches.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use meshrow_core::rows::{put_varint, take_varint};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use zstd::bulk::Decompressor;
 
+use super::bundle::{Bundle, Packer, Packing, put_head, take_head};
 use super::patch;
 use super::wal::{Generation, beside};
 use crate::integrity::checksums;
 use crate::{Error, Result};
 
-const FORMAT: u64 = 1;
+const PLAIN: u64 = 1;
+const PACKED: u64 = 2;
 const WRITE_BYTES: usize = 256 << 10;
 
 /// The folder of journals beside a database.
@@ -47,11 +54,13 @@ pub(super) struct Mark {
     pub pages: u32,
 }
 
-pub(super) struct Patch<'a> {
-    pub page: u32,
-    /// Of the patched page.
-    pub hash: u64,
-    pub runs: &'a [u8],
+pub(super) type Record<'a> = (Mark, Patches<'a>);
+
+/// Those of one record, in order of their pages.
+#[derive(Clone, Copy)]
+pub(super) struct Patches<'a> {
+    bytes: &'a [u8],
+    is_packed: bool,
 }
 
 impl Folder {
@@ -133,6 +142,10 @@ pub(super) struct Journal {
     buffer: Vec<u8>,
     runs: Vec<u8>,
     hasher: Xxh3Default,
+    packer: Packer,
+    /// Of the open record: where it began, and whether it has bundles.
+    start: u64,
+    is_packed: bool,
 }
 
 impl Journal {
@@ -141,17 +154,38 @@ impl Journal {
         let number = folder.list()?.last().map_or(1, |last| last + 1);
         let file = File::create_new(folder.path(number))?;
         sync_dir(&folder.dir)?;
-        let (buffer, runs) = Default::default();
-        Ok(Self { number, bytes: 0, records: 0, file, buffer, runs, hasher: Xxh3Default::new() })
+        let (buffer, runs, packer, start, is_packed) = Default::default();
+        let hasher = Xxh3Default::new();
+        Ok(Self {
+            number,
+            bytes: 0,
+            records: 0,
+            file,
+            buffer,
+            runs,
+            hasher,
+            packer,
+            start,
+            is_packed,
+        })
+    }
+
+    /// Goes on in a new file.
+    pub fn turn(&mut self, folder: &Folder) -> io::Result<()> {
+        let next = Self::create(folder)?;
+        *self = Self { packer: std::mem::take(&mut self.packer), ..next };
+        Ok(())
     }
 
     pub fn is_missing_from(&self, folder: &Folder) -> bool {
         super::has_lost_name(&self.file, &folder.path(self.number))
     }
 
-    pub fn start_record(&mut self, mark: Mark) {
+    pub fn start_record(&mut self, mark: Mark, packing: Packing) {
+        (self.start, self.is_packed) = (self.bytes, self.packer.is_wanted(packing));
+        let format = if self.is_packed { PACKED } else { PLAIN };
         let Mark { generation, frames, page_size, pages } = mark;
-        for number in [FORMAT, generation, frames.into(), page_size as u64, pages.into()] {
+        for number in [format, generation, frames.into(), page_size as u64, pages.into()] {
             put_varint(&mut self.buffer, number);
         }
     }
@@ -169,10 +203,12 @@ impl Journal {
     ) -> io::Result<()> {
         self.runs.clear();
         write(&mut self.runs);
-        put_varint(&mut self.buffer, page.into());
-        self.buffer.extend_from_slice(&hash.to_le_bytes());
-        put_varint(&mut self.buffer, self.runs.len() as u64);
-        self.buffer.extend_from_slice(&self.runs);
+        if !self.is_packed {
+            put_head(&mut self.buffer, page, hash, self.runs.len());
+            self.buffer.extend_from_slice(&self.runs);
+        } else if self.packer.add(page, hash, &self.runs) {
+            self.packer.finish(&mut self.buffer)?;
+        }
         if self.buffer.len() < WRITE_BYTES {
             return Ok(());
         }
@@ -182,13 +218,17 @@ impl Journal {
 
     /// Ends the record and syncs it.
     pub fn finish_record(&mut self) -> io::Result<()> {
+        self.packer.finish(&mut self.buffer)?;
         put_varint(&mut self.buffer, 0);
         self.hasher.update(&self.buffer);
         self.buffer.extend_from_slice(&self.hasher.digest().to_le_bytes());
         self.hasher.reset();
         self.write()?;
         self.records += 1;
-        self.file.sync_data()
+        let began = Instant::now();
+        self.file.sync_data()?;
+        self.packer.on_synced(self.bytes - self.start, began.elapsed());
+        Ok(())
     }
 
     fn write(&mut self) -> io::Result<()> {
@@ -200,15 +240,16 @@ impl Journal {
 }
 
 /// A journal's whole records, each with its patches. A torn one ends it.
-pub(super) fn records(mut journal: &[u8]) -> Result<Vec<(Mark, &[u8])>> {
+pub(super) fn records(mut journal: &[u8]) -> Result<Vec<Record<'_>>> {
     let mut records = Vec::new();
-    while let Some((format, mark, patches)) = take_record(&mut journal) {
-        if format != FORMAT {
-            let reason =
-                format!("the page journal has format {format}, and this Meshrow reads {FORMAT}");
+    while let Some((format, mark, bytes)) = take_record(&mut journal) {
+        if !matches!(format, PLAIN | PACKED) {
+            let reason = format!(
+                "the page journal has format {format}, and this Meshrow reads up to {PACKED}"
+            );
             return Err(Error::Storage(reason));
         }
-        records.push((mark, patches));
+        records.push((mark, Patches { bytes, is_packed: format == PACKED }));
     }
     Ok(records)
 }
@@ -228,12 +269,95 @@ fn take_record<'a>(input: &mut &'a [u8]) -> Option<(u64, Mark, &'a [u8])> {
     (take_hash(input)? == hash).then_some((format?, mark, patches))
 }
 
-pub(super) fn take_patch<'a>(input: &mut &'a [u8]) -> Option<Patch<'a>> {
-    let (page, hash) = (take_varint(input)?.try_into().ok()?, take_hash(input)?);
-    let len = take_varint(input)? as usize;
-    Some(Patch { page, hash, runs: input.split_off(..len)? })
+/// A page, its hash and its runs. A bundle has that form too.
+fn take_patch<'a>(input: &mut &'a [u8]) -> Option<(u32, u64, &'a [u8])> {
+    let (page, hash, len) = take_head(input)?;
+    Some((page, hash, input.split_off(..len)?))
+}
+
+impl<'a> Patches<'a> {
+    fn parts(mut self) -> impl Iterator<Item = (u32, u64, &'a [u8])> {
+        std::iter::from_fn(move || take_patch(&mut self.bytes))
+    }
+}
+
+/// By page number.
+pub(super) fn last_hashes(records: &[Record<'_>]) -> Vec<Option<u64>> {
+    let pages = records.last().map_or(0, |(mark, _)| mark.pages);
+    let mut hashes = vec![None; pages as usize + 1];
+    let mut note = |page: u32, hash| _ = hashes.get_mut(page as usize).map(|it| *it = Some(hash));
+    for (_, patches) in records {
+        for (page, hash, bytes) in patches.parts() {
+            if !patches.is_packed {
+                note(page, hash);
+            } else if let Some(bundle) = Bundle::read(bytes) {
+                bundle.heads().for_each(|(page, hash, _)| note(page, hash));
+            }
+        }
+    }
+    hashes
+}
+
+/// Gives the page and the runs of each patch of these `pages`, oldest first.
+pub(super) fn each_patch(
+    records: &[Record<'_>],
+    pages: RangeInclusive<u32>,
+    mut take: impl FnMut(u32, &[u8]),
+) -> io::Result<()> {
+    let mut decompressor = Decompressor::new()?;
+    for (_, patches) in records {
+        for (first, last, bytes) in patches.parts().take_while(|it| it.0 <= *pages.end()) {
+            if !patches.is_packed && pages.contains(&first) {
+                take(first, bytes);
+            } else if patches.is_packed && last >= u64::from(*pages.start()) {
+                let bundle = Bundle::read(bytes).ok_or(io::ErrorKind::InvalidData)?;
+                let (runs, mut end) = (bundle.unpack(&mut decompressor)?, 0);
+                for (page, _, len) in bundle.heads() {
+                    end += len;
+                    if pages.contains(&page) {
+                        take(page, &runs[end - len..end]);
+                    }
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 fn take_hash(input: &mut &[u8]) -> Option<u64> {
     Some(u64::from_le_bytes(input.split_off(..8)?.try_into().ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packed_and_plain_records_give_the_same_patches_of_any_range() {
+        let read = |packings: [Packing; 3]| {
+            let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+            let folder = Folder { dir: dir.path().to_owned(), database: PathBuf::new() };
+            let mut journal = Journal::create(&folder).unwrap();
+            for (packing, pages) in packings.into_iter().zip([900, 0, 500]) {
+                journal.start_record(Mark { pages: 800, ..Mark::default() }, packing);
+                for page in (1..pages).filter(|page| page % 7 != pages % 7) {
+                    let runs = Vec::from_iter((0..rng.usize(..2000)).map(|_| rng.u8(..4)));
+                    journal.add_runs(page, rng.u64(..), |out| out.extend(runs)).unwrap();
+                }
+                journal.finish_record().unwrap();
+            }
+            let bytes = fs::read(folder.path(1)).unwrap();
+            let (whole, mut patches) = (records(&bytes).unwrap(), Vec::new());
+            assert_eq!((whole.len(), records(&bytes[..bytes.len() - 1]).unwrap().len()), (3, 2));
+            for pages in (1..=900).step_by(29).map(|it| it..=it).chain([70..=300, 1..=u32::MAX]) {
+                each_patch(&whole, pages, |page, runs| patches.push((page, runs.to_vec())))
+                    .unwrap();
+            }
+            (bytes.len(), (last_hashes(&whole), patches))
+        };
+        let (plain, packed) = (read([Packing::Never; 3]), read([Packing::Always; 3]));
+        let mixed = read([Packing::Always, Packing::Never, Packing::Never]);
+        assert!(plain.1.1.len() > 1500 && plain.1 == packed.1 && plain.1 == mixed.1);
+        assert!(packed.0 < plain.0 / 2);
+    }
 }

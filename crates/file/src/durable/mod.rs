@@ -12,6 +12,7 @@
 //! the writer copies the last few pages itself.
 
 mod ahead;
+mod bundle;
 mod commit;
 mod companions;
 mod copying;
@@ -63,6 +64,7 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 
 pub(crate) use self::ahead::Ahead;
+pub use self::bundle::Packing;
 pub use self::companions::Companions;
 pub(crate) use self::copying::Copying;
 pub use self::direct_install::DirectInstall;
@@ -605,6 +607,10 @@ impl Checkpointer {
     /// Keeps the log and the journals to about this many bytes each, as far as reads allow.
     pub fn limit_files(&self, bytes: u64) {
         self.gaps.drain.set_limit(bytes);
+    }
+
+    pub fn pack_patches(&self, packing: Packing) {
+        self.gaps.drain.set_packing(packing);
     }
 
     /// Empties the log's file now, and says whether reads let it.

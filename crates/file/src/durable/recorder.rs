@@ -154,7 +154,7 @@ impl Recorder {
         self.hurry_if_short_of_room();
         let file = self.wal.clone();
         let Some(wal) = Wal::open(&file)? else {
-            self.journal.start_record(self.mark);
+            self.journal.start_record(self.mark, self.drain.packing());
             return Ok(self.journal.finish_record()?);
         };
         // A new generation means that the file has all of the last, so it can be synced with that.
@@ -162,7 +162,8 @@ impl Recorder {
         let turn = fresh && !first && self.flush.is_none() && self.is_full();
         if turn {
             self.flushing_bytes = self.inherited_bytes + self.journal.bytes;
-            (self.journal, self.inherited_bytes) = (Journal::create(&self.folder)?, 0);
+            self.journal.turn(&self.folder)?;
+            self.inherited_bytes = 0;
         }
         if fresh {
             self.mark = Mark { generation: wal.generation(), frames: 0, ..self.mark };
@@ -214,7 +215,7 @@ impl Recorder {
             (self.mark.page_size, changed.chunk_by(|a, b| a.page == b.page).count());
         let (mut pages, mut upcoming) =
             (Vec::with_capacity(count.min(LOT_PAGES)), Vec::with_capacity(count));
-        self.journal.start_record(self.mark);
+        self.journal.start_record(self.mark, self.drain.packing());
         for versions in changed.chunk_by(|a, b| a.page == b.page) {
             let Version { page, frame: last, .. } = versions[versions.len() - 1];
             let earlier = self.frames.insert(page, last);

@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use memmap2::Mmap;
 
-use super::journal::{self, Folder, Mark, Patch, if_there};
+use super::journal::{self, Folder, Record, each_patch, if_there, last_hashes};
 use super::lockout::{self, Lockout};
 use super::state::{State, Verdict};
 use super::wal::{Frame, Wal, beside};
@@ -29,8 +29,6 @@ use crate::{Error, Result, file};
 
 /// Pages are mended this many bytes at a time, each lot with one scan of the journals.
 const MEND_BYTES: usize = 64 << 20;
-
-pub(super) type Record<'a> = (Mark, &'a [u8]);
 
 /// A whole file, whose every read is checked from now on.
 pub struct Repaired {
@@ -149,7 +147,15 @@ pub fn lock_and_repair(
     } else if purpose == Purpose::Write {
         lockout.provide_wal()?;
     }
-    match bring_back(path, main, &lockout, page_size, purpose, &mut scan) {
+    let outcome = std::thread::scope(|scope| {
+        if has_journals && purpose == Purpose::Write {
+            // The sync that follows the repair takes as long as that, and reports any failure.
+            let write_out = || file::copy::write_out(main.file(), 0, 0, false);
+            let _ = std::thread::Builder::new().name("flush".into()).spawn_scoped(scope, write_out);
+        }
+        bring_back(path, main, &lockout, page_size, purpose, &mut scan)
+    });
+    match outcome {
         Ok(unsynced) => {
             Ok(Some(Repaired { lockout, unsynced, is_unchecked: scan == PageScan::Recent }))
         }
@@ -479,22 +485,6 @@ pub(super) fn map(journal: &Path) -> io::Result<Mmap> {
     unsafe { Mmap::map(&file) }
 }
 
-pub(super) fn patches<'a>(records: &[Record<'a>]) -> impl Iterator<Item = Patch<'a>> {
-    records
-        .iter()
-        .flat_map(|&(_, mut rest)| std::iter::from_fn(move || journal::take_patch(&mut rest)))
-}
-
-/// By page number.
-pub(super) fn last_hashes(records: &[Record<'_>]) -> Vec<Option<u64>> {
-    let pages = records.last().map_or(0, |(mark, _)| mark.pages);
-    let mut hashes = vec![None; pages as usize + 1];
-    for patch in patches(records).filter(|patch| patch.page <= pages) {
-        hashes[patch.page as usize] = Some(patch.hash);
-    }
-    hashes
-}
-
 /// After a failed sync, reads of the blocks that it could not write may fail until they are written
 /// whole. This fills the blocks of the `lost` pages with zeros, if the journals alone hold all that
 /// was in them, and says whether they do.
@@ -542,18 +532,16 @@ fn mended(
         let bytes = main.map(|main| main.bytes((*page as usize - 1) * page_size, page_size));
         bytes.transpose()?.flatten().inspect(|bytes| copy.copy_from_slice(bytes));
     }
-    let range = pages[0]..=pages[pages.len() - 1];
-    for patch in patches(records).filter(|patch| range.contains(&patch.page)) {
-        if let Ok(at) = pages.binary_search(&patch.page)
-            && patch::apply(patch.runs, copies[at]).is_none()
-        {
-            return Ok(None);
+    let mut all_fit = true;
+    each_patch(records, pages[0]..=pages[pages.len() - 1], |page, runs| {
+        if let Ok(at) = pages.binary_search(&page) {
+            all_fit &= patch::apply(runs, copies[at]).is_some();
         }
-    }
+    })?;
     let mut pairs = pages.iter().zip(&copies);
     let are_right =
         pairs.all(|(page, copy)| hashes.get(*page as usize) == Some(&Some(checksums::hash(copy))));
-    Ok(are_right.then_some(buffer))
+    Ok((all_fit && are_right).then_some(buffer))
 }
 
 /// It is not called damage, since the disk may yet give the page back.

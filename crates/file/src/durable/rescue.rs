@@ -12,9 +12,9 @@ use std::path::Path;
 use memmap2::MmapMut;
 use meshrow_pages::{Kind, LoosePage, header};
 
-use super::journal::{self, Folder, if_there};
+use super::journal::{self, Folder, Record, each_patch, if_there, last_hashes};
 use super::remnants::link;
-use super::repair::{Choice, Record, last_hashes, newest_whole, patches};
+use super::repair::{Choice, newest_whole};
 use super::state::{State, Verdict};
 use super::wal::{Frame, Wal, beside};
 use super::{lockout, patch, saved_checksums};
@@ -112,9 +112,9 @@ fn rebuild(
     main.shrink(len, || main.file().set_len(len as u64))?;
     let mut map = map(main.file())?;
     let mut pages: Vec<_> = map.chunks_exact_mut(size).collect();
-    for patch in patches(&records).filter(|_| choice.mended) {
-        pages.get_mut(patch.page as usize - 1).map(|page| patch::apply(patch.runs, page));
-    }
+    each_patch(if choice.mended { &records } else { &[] }, 1..=u32::MAX, |page, runs| {
+        pages.get_mut(page as usize - 1).map(|page| patch::apply(runs, page));
+    })?;
     for frame in frames.iter().filter(|_| choice.with_wal) {
         let page = pages.get_mut(frame.page as usize - 1);
         page.into_iter().for_each(|page| page.copy_from_slice(frame.bytes));
@@ -139,9 +139,8 @@ impl Choice {
         if let Some(mut first) = state.first.clone().filter(|_| self.mended) {
             let named = (0..).zip(hashes).filter_map(|(page, hash)| Some((page, (*hash)?)));
             named.for_each(|(page, hash)| state.set(page, from_hash(hash)));
-            let own = patches(records).filter(|patch| patch.page == 1);
-            own.for_each(|patch| _ = patch::apply(patch.runs, &mut first));
-            state.first = Some(first);
+            let patched = each_patch(records, 1..=1, |_, runs| _ = patch::apply(runs, &mut first));
+            state.first = patched.ok().map(|()| first);
         }
         state.with(if self.with_wal { frames } else { &[] }, in_wal)
     }

@@ -10,10 +10,10 @@ use std::path::Path;
 
 use meshrow_pages::{LOCK_BYTE, LoosePage, header};
 
-use super::journal::{self, Folder, if_there};
+use super::journal::{self, Folder, each_patch, if_there, last_hashes};
 use super::lockout::Lockout;
 use super::remnants::link;
-use super::repair::{self, Choice, last_hashes, newest_whole, patches};
+use super::repair::{self, Choice, newest_whole};
 use super::rescue::INDEX_LEAF;
 use super::state::State;
 use super::wal::Wal;
@@ -67,9 +67,9 @@ pub fn replace_spare_pages(path: &Path) -> Result<usize> {
     }
     let copy = |page| (page, in_file(page).map_or(vec![0; size], <[u8]>::to_vec));
     let mut patched = BTreeMap::from_iter(numbers.clone().filter(differs).map(copy));
-    for patch in patches(&records).filter(|_| choice.mended) {
-        patched.get_mut(&patch.page).map(|page| patch::apply(patch.runs, page));
-    }
+    each_patch(if choice.mended { &records } else { &[] }, 1..=u32::MAX, |page, runs| {
+        patched.get_mut(&page).map(|page| patch::apply(runs, page));
+    })?;
     let is_wrong = |page: &u32| checksum(&patched[page]) != right.get(*page);
     let wrong = BTreeSet::from_iter(patched.keys().copied().filter(is_wrong));
     let sound = |page: u32| match page {

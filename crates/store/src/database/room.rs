@@ -8,7 +8,7 @@ use rusqlite::ffi;
 
 use super::Database;
 use crate::durable::Checkpointer;
-use crate::{Error, Result, Usage};
+use crate::{Error, Packing, Result, Usage};
 
 impl Database {
     /// How long a read that is held open on the file has made the write-ahead log grow.
@@ -128,6 +128,10 @@ impl Database {
     /// Keeps the write-ahead log and the page journal to about this many bytes each.
     pub fn limit_files(&self, bytes: u64) {
         self.checkpointer.iter().for_each(|it| it.limit_files(bytes));
+    }
+
+    pub fn pack_patches(&self, packing: Packing) {
+        self.checkpointer.iter().for_each(|it| it.pack_patches(packing));
     }
 
     /// Empties the write-ahead log's file now, and says whether reads let it.

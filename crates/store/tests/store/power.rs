@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use fastrand::Rng;
-use meshrow_store::{Database, Error, digest};
+use meshrow_store::{Database, Error, Packing, digest};
 use rusqlite::{Connection, OpenFlags};
 use tempfile::TempDir;
 
@@ -108,6 +108,16 @@ pub fn reopen(dir: &Path, rng: &mut Rng, history: &[String]) -> usize {
 #[test]
 fn after_a_power_cut_the_file_is_whole_and_has_all_that_was_made_durable() {
     seeds(0..3).for_each(cut_the_power_again_and_again);
+}
+
+#[test]
+fn a_mix_of_packed_and_plain_patches_mends_the_file_after_a_power_cut() {
+    for seed in seeds(0..2) {
+        cut_the_power_during(seed, |node, rng, history| {
+            node.db.pack_patches(if rng.u8(..4) == 0 { Packing::Never } else { Packing::Always });
+            churn(node, rng, history.len() as u64);
+        });
+    }
 }
 
 fn cut_the_power_again_and_again(seed: u64) {

@@ -72,7 +72,7 @@ pub struct Inbox {
     pulled_bytes: usize,
     /// The length of what waits, which `waiting_bytes` counts by the memory that it takes.
     waiting_len: usize,
-    /// Each with its weight, and whether it is arrears.
+    /// Each with its weight, and whether it counts as arrears.
     with_writer: VecDeque<(TxnId, usize, bool)>,
     /// The large ones among them, which peers need not wait for.
     large_with_writer: Vec<Txn>,

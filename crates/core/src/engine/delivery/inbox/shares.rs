@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use super::{Inbox, MAX_WRITER_BYTES};
-use crate::ids::{HlcTimestamp, MILLI, Micros, OriginId, SECOND};
+use crate::ids::{HlcTimestamp, MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::txn::Txn;
 
 /// An origin is heavy while the writer has this much of its transactions.
@@ -24,15 +24,18 @@ pub(super) const HEAVY_BYTES_BESIDE_LIGHT: usize = 20 << 10;
 /// Either grows to what the writer has lately applied in this time. Otherwise a fast one would run
 /// out of peers' work in each batch, and give the rest of its time to its own clients.
 const QUEUE_TIME: Micros = 50 * MILLI;
+const MOST_QUEUE_BYTES: usize = MAX_WRITER_BYTES / 4;
 const RATE_WINDOW: Micros = 100 * MILLI;
 /// How long after its last transaction that origin counts as writing.
 pub(super) const LIGHT_LIFE: Micros = SECOND;
 
-/// What the writer has been given and has not committed.
+/// What the writer has been given and has yet to apply.
 #[derive(Debug, Default)]
 pub struct Shares {
     by_origin: BTreeMap<OriginId, usize>,
     total: usize,
+    /// The last version of each origin that has been applied, and waits for its sync.
+    unsynced: BTreeMap<OriginId, u64>,
     /// The last origin to have nothing waiting behind a small transaction, and until when it counts.
     light: Option<(OriginId, Micros)>,
     /// When the count began, and the bytes that the writer has applied since.
@@ -49,8 +52,15 @@ impl Shares {
         self.light = self.light.filter(|(origin, _)| !self.is_heavy(*origin));
     }
 
+    fn is_unsynced(&self, id: TxnId) -> bool {
+        self.unsynced.get(&id.origin).is_some_and(|last| id.version <= *last)
+    }
+
     /// Says whether its origin may have been heavy.
     fn remove(&mut self, txn: &Txn) -> bool {
+        if self.is_unsynced(txn.id()) {
+            return false;
+        }
         let Some(share) = self.by_origin.get_mut(&txn.id().origin) else { return false };
         let (had, bytes) = (*share, txn.encoded_len().min(*share));
         *share -= bytes;
@@ -96,7 +106,29 @@ impl Inbox {
         }
         // The writer drops a closed origin's transactions without a commit.
         if self.with_writer.is_empty() {
-            (self.shares.by_origin, self.shares.total) = Default::default();
+            (self.shares.by_origin, self.shares.total, self.shares.unsynced) = Default::default();
+        }
+    }
+
+    /// The writer is done with these, and they wait only for a sync. Nothing queues behind them, so others
+    /// may take their room. Otherwise a slow disk would leave the writer idle for most of each sync.
+    pub fn on_unsynced(&mut self, txns: &[Txn]) {
+        // Batches are then far apart. A writer that has run dry in one has not shown its rate.
+        let bytes: usize = txns.iter().map(Txn::encoded_len).sum();
+        if bytes >= self.shares.total {
+            self.shares.queue_bytes = self.shares.queue_bytes.max(2 * bytes).min(MOST_QUEUE_BYTES);
+        }
+        for txn in txns {
+            let TxnId { origin, version } = txn.id();
+            if self.shares.remove(txn) {
+                self.waits.wake(origin);
+            }
+            self.shares.unsynced.insert(origin, version);
+        }
+        for (id, bytes, is_arrears) in &mut self.with_writer {
+            if *is_arrears && self.shares.is_unsynced(*id) {
+                (*is_arrears, self.arrears_bytes) = (false, self.arrears_bytes - *bytes);
+            }
         }
     }
 
@@ -111,7 +143,7 @@ impl Inbox {
         if now >= *since + RATE_WINDOW {
             let latest = std::mem::take(bytes) * QUEUE_TIME / (now - std::mem::replace(since, now));
             // One long job must not shorten the queue just when more has gathered.
-            *queue_bytes = (latest as usize).max(*queue_bytes / 8 * 7).min(MAX_WRITER_BYTES / 4);
+            *queue_bytes = (latest as usize).max(*queue_bytes / 8 * 7).min(MOST_QUEUE_BYTES);
         }
     }
 }

@@ -293,6 +293,22 @@ fn a_heavy_origin_keeps_its_share_while_another_fills_the_writer() {
 }
 
 #[test]
+fn what_waits_only_for_a_sync_leaves_its_room_to_the_next_once() {
+    for (way, growth) in [(Way::Pushed, 2), (Way::Arrears, 1)] {
+        let mut node = Node::with(&AWAY, std::iter::empty());
+        (2..402).for_each(|version| node.give(padded(AWAY[0], version, 4000), way));
+        let first = node.given();
+        node.inbox.on_unsynced(&first);
+        let second = node.given();
+        assert!(first.len() > 1 && second.len().abs_diff(growth * first.len()) <= 1, "{way:?}");
+        node.commit(&first);
+        assert_eq!(node.given().len(), 0);
+        node.commit(&second);
+        assert_eq!(node.given().len(), second.len());
+    }
+}
+
+#[test]
 fn heavy_origins_get_equal_parts_of_the_writer_however_old_their_queues_are() {
     let mut node = Node::with(&AWAY, std::iter::empty());
     (2..1002).for_each(|version| node.give(padded(AWAY[0], version, 4000), Way::Pushed));

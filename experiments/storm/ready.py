@@ -23,7 +23,10 @@ PATCHES = DIR / "data.db-patches"
 
 def ask(path: str, sql: str | None = None) -> bytes:
     body = None if sql is None else json.dumps([sql]).encode()
-    url, headers = f"http://127.0.0.1:22003/v1/{path}", {"content-type": "application/json"}
+    url, headers = (
+        f"http://127.0.0.1:22003/v1/{path}",
+        {"content-type": "application/json"},
+    )
     with urllib.request.urlopen(urllib.request.Request(url, body, headers)) as reply:
         return bytes(reply.read())
 
@@ -74,7 +77,10 @@ def main() -> None:
         oldest = min(PATCHES.glob("[0-9]*"))
         while journalled() < WANTED and oldest.exists():
             among = f"id BETWEEN {first} AND {first + LOT - 1}"
-            ask("transactions", f"UPDATE t SET a = hex(randomblob({VALUE // 2})) WHERE {among}")
+            ask(
+                "transactions",
+                f"UPDATE t SET a = hex(randomblob({VALUE // 2})) WHERE {among}",
+            )
             first = (first + LOT) % ROWS
         kill(node)
         kill(node := start("after a kill"))

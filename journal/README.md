@@ -100,7 +100,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | How do rows become files and names? | [Templates and DNS](templates-and-dns.md) |
 | How do rows go by themselves? | [Leases and expiry](leases.md) |
 | How do undo and dumps work? | [History](history.md), [Undo](undo.md), [Dumps](dumps.md) |
-| How does an operator see trouble? | [Verdict](verdict.md), [Monitoring](monitoring.md), [Who lags](who-lags.md), [Bursts on 900 nodes](bursts-at-900.md) |
+| How does an operator see trouble? | [Verdict](verdict.md), [Monitoring](monitoring.md), [Who lags](who-lags.md), [Bursts on 900 nodes](bursts-at-900.md), [3,000 members](three-thousand.md) |
 
 ### Testing and measuring
 

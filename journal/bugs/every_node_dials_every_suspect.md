@@ -8,6 +8,8 @@ Between quiet hosts, the 5 s after the kill had a p90 excess of 790 ms, against 
 
 **Cause,** from reading and from those logs. For [`meshrow_members`](../../crates/core/src/engine/acks/reach/liveness.rs), each node judges each suspect by itself. It pings the suspect, asks two of its region, and asks all voters, who each call it again. Few of those links are open. So one suspect costs about 900 handshakes each way, on the node that is least able to make them, and 45 suspects cost every node over a hundred.
 
+It probably also kept [3,000 members from forming a fleet](../three-thousand.md#they-did-not-form-a-fleet).
+
 **Not fixed.** Leases rest on those verdicts, and a false death is a wrong answer.
 
 **What to try.** Let the voters judge, and have the others ask only them, through the heads of their groups. A voter asks the suspect's region, so a member that has lost its far links still counts as alive. A node need ping only suspects of its own region. That leaves about twenty dials for each suspect.

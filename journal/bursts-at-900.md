@@ -56,7 +56,7 @@ Each node reported its own p99 for its worst 5 s. These are from the long burst.
 
 **We had suspected relay duty and syncs, and both were wrong.** A main entry's engine does twice the work, and it lags no more. In the first burst, 34 nodes gave `core` as their cause and 15 `cpu`, and the table's last row had 55 nodes. That is the one in twenty.
 
-Even a healthy node's own p99 is 0.7 s, since it counts the writes that stragglers make. Those are acknowledged late and leave late. One of the 45 busy origins was on the worst machine, and made over 1% of all writes.
+Even a healthy node's own p99 is 0.7 s, probably since it counts the writes that stragglers make. Those are acknowledged late and leave late. One of the 45 busy origins was on the worst machine, and made over 1% of all writes.
 
 ## A starved writer did not get its core
 
@@ -81,14 +81,14 @@ This does not make a host give two cores. At 60,000 rows a second the writer nee
 
 ## One machine did not come back
 
-The host of the machine with the three seeds took 50 to 60% of its time throughout. Its four nodes fell behind in the first burst, and had nearly caught up when the second began. After the kill they stopped answering in time, and [689 nodes dialled them](bugs/every_node_dials_every_suspect.md) for 70 s.
+The host of the machine with the three seeds took 50 to 60% of its time throughout. Its four nodes fell behind in the first burst, and were still catching up when the second began. After the kill they stopped answering in time, and [689 nodes dialled them](bugs/every_node_dials_every_suspect.md) for 70 s.
 
-Two of them then took 130 s to fetch snapshots of 50 MB. The other two had no room for one, and pulled. The four shared a disk of 7.8 GB, and each had 0.8 GB of tables, 0.3 to 0.6 of patches, and 0.3 of log and history. A merge asks for 2 GB.
+Two of them turned to snapshots of 50 MB, of which the one that we looked at took 130 s to come. The other two had no room for one, and pulled. The four shared a disk of 7.8 GB, and each had 0.8 GB of tables, 0.3 to 0.6 of patches, and 0.3 of log and history. A merge asks for 2 GB.
 
 Two minutes after the last write, they lacked 200,000 to 330,000 transactions, and said so. The other 896 nodes lacked nothing. The checker reported `converges` as broken, and with it `saved`, `strict` and `one-schema`, since its last scan of one of those nodes lacked writes. It found no wrong read.
 
 ## What to try next
 
 1. [Let only the voters judge suspects](bugs/every_node_dials_every_suspect.md).
-2. Find why the median excess between quiet hosts is 70 ms in a burst, where the stand-ins give 5 to 20. Ticks that have grown to 20 ms are the first suspect. A run with `TRACE` would show the legs.
+2. Find why the median excess between quiet hosts is 70 ms in a burst, where the stand-ins' median lag rises by under 30. Ticks that have grown to 20 ms are the first suspect. A run with `TRACE` would show the legs.
 3. A p99 of 250 ms over all pairs needs hosts that give what they sell, or a writer that needs a quarter of a core.

@@ -28,7 +28,7 @@ Commit b6dd6f72 ran once, with LTO and [the change for starved writers](bursts-a
 
 897 nodes had joined in the same way in 49 to 90 s.
 
-**First the seeds drowned.** Each one's engine was on a core all the time, and the other machines were 80% idle where we looked. A decree admits up to 256 nodes. Seven such decrees passed in the first 50 s, and the next took almost three minutes. No further voter was ever seated. A seed sent 16 MB a second, and dropped frames because its queues were full.
+**First the seeds drowned.** Each one's engine was on a core all the time, and the other machines were 80% idle where we looked. A decree admits up to 256 nodes. Nine such decrees passed in the first 50 s, and the next took almost three minutes. No further voter was ever seated. A seed sent 16 MB a second, and dropped frames because its queues were full.
 
 About half of a seed's time went to asking whether members are alive, and to comparing their addresses. We had no call stacks. The likely caller is `Members::introductions`, which goes through the whole roster for each ping of a node that has none. The tunnel of the seeds' machine was saturated too, so the cluster shares the blame.
 

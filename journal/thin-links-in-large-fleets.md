@@ -80,6 +80,6 @@ The model also repeats a lost datagram each round trip for a second, where the r
 - **Beside another node's load of 10 MB,** other origins' p99 on real processes was 125 to 225 ms in four runs before this work, and 135 to 249 in five after it. It was a little worse in each of three pairs. But in one run after it, on starved cores, some were 35 s late. [Later work](false-jams.md#beside-a-load-on-a-thin-link) took that up.
 - **Status does not always name a link that is far too thin.** [A test](../experiments/broadcast/named-link.patch) offers a link of 0.2 Mbit/s up to five times that. In three runs of ten, side by side on a busy machine, the warning did not come within 30 s. Perhaps too few answers cross for the exit to lower its limit, or the starved test wrote too little.
 - **A fleet of 100 origins or more asks for fewer positions over a thin link,** so a node there that is behind may overstate its staleness by some seconds. Smaller fleets gain nothing by that, and ask as usual.
-- **3,000 nodes have not been run.** There a position would have about 10 kB, and a thin region's few questions alone would take a sixth of its link.
+- **3,000 nodes have not been run.** Four simulated seconds did not end in 150 s on eight cores, and an earlier try held 17 GB. There a position would have about 10 kB, and a thin region's few questions alone would take a sixth of its link.
 - **The first second or two after a sudden narrowing** is mostly 0.3 to 0.8 s late. A sender needs a round trip to notice, and over half of what it sends meanwhile is lost. Only more spare room would shorten that: compressing batches on a thin link is the next thing to try.
 - A better design for all of these may be to serve a thin region from one neighbour's entry, which has every write in one batch already. The link would then have one sender and few headers.

@@ -55,6 +55,10 @@ meshrow bench bad-hour --nodes 6 --regions 3 --rows 200k --load-sorted --digests
 
 So the bad hour is level, with four cores a node. We did not run it with two, or on a disk. On 60 nodes the median excess is 0.4 ms longer and CPU about an eighth higher, and we have not traced either.
 
+### Bad links since
+
+In the simulator, with 900 nodes and six bad links of 60, one short run each gave a p99 over those links of 136 ms at 20% loss. Links that flap had 251 ms from the end of their first outage, and at most 501. [An earlier run](full-links.md#what-it-gains) had 119, counted from 5 or 6 s on, so the two do not compare.
+
 ## Beside a load on a thin link
 
 Other origins were once 35 s late beside one node's load of 10 MB, on starved cores. We found two causes, and cannot say which that run had.

@@ -190,7 +190,7 @@ meshrow bench bad-hour --nodes 6 --regions 3 --rows 1M --large-rows 250k --gap 3
 
 The host held back CPU in four of the six runs, so they say little. Between the two quiet ones, the new code took 5% more CPU, wrote 10% fewer rows in the retry loop, and was slower in the burst. By the medians it took 16% more CPU. We have not traced that to any one fix.
 
-On a quiet machine, 0.4.0 and bf15693c later ran [the whole bad hour](../docs/performance.md#the-bad-hour-on-six-nodes) alternately, and passed all checks. Calm and bursts had the same lag. These differed:
+On a quiet machine, 0.4.0 and bf15693c later ran [the whole bad hour](figures-of-0.5.0.md#the-bad-hour-on-six-nodes) alternately, and passed all checks. Calm and bursts had the same lag. These differed:
 
 | | 0.4.0, three runs | bf15693c, three runs |
 |---|---|---|
@@ -200,7 +200,7 @@ On a quiet machine, 0.4.0 and bf15693c later ran [the whole bad hour](../docs/pe
 | Three sides match, s | 11.8, 10.4, 9.8 | 12.2, 12.8, 11.9 |
 | Most memory, MB | 294, 244, 237 | 294, 307, 329 |
 
-0.4.0 and a59e7b07 also ran [the calm benchmark on 60 nodes](../docs/performance.md#calm-on-60-nodes) alternately, each run with a new seed. Every run passed all its checks.
+0.4.0 and a59e7b07 also ran [the calm benchmark on 60 nodes](figures-of-0.5.0.md#calm-on-60-nodes) alternately, each run with a new seed. Every run passed all its checks.
 
 | | 0.4.0, three runs | a59e7b07, three runs |
 |---|---|---|

@@ -66,7 +66,7 @@ We tried accepting either node of the larger half. A second reader, a model, rej
 
 ## The main job on 60 processes
 
-One run of f07fa309, with [the manual's command](../docs/performance.md) and the files in memory, passed every check. Lag at p99 was 137 ms, and 5.7 ms above each pair's floor, also after three nodes were killed. It was not alternated with 0.5.0.
+One run of f07fa309, with [the manual's command](figures-of-0.5.0.md#calm-on-60-nodes) and the files in memory, passed every check. Lag at p99 was 137 ms, and 5.7 ms above each pair's floor, also after three nodes were killed. It was not alternated with 0.5.0.
 
 ## Two planted bugs that are caught less well
 

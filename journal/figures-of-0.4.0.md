@@ -96,7 +96,7 @@ Memory reached 265 MB. On six nodes, one that was killed had caught up after 0.7
 
 ## Single runs
 
-These gave the manual's rates and costs. `$F` is [as for the bad hour](../docs/performance.md#the-bad-hour-on-six-nodes).
+These gave the manual's rates and costs. `$F` is [as for the bad hour](figures-of-0.5.0.md#the-bad-hour-on-six-nodes).
 
 ```sh
 meshrow bench $F --node-cores 2 --write-on n0,n1 --read-rate 0 --sample-every 0 --duration 20

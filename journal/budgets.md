@@ -152,3 +152,7 @@ first byte, or has sent none. On a node without tokens, a login or a request's w
 Replies of 32 KiB or more that clients have yet to read, and the data of unfinished `COPY FROM`, may together hold a sixteenth of the budget. Subscriptions' steps of that size may hold an eighth. The rest wait in temporary files.
 
 Unread replies of 1 to 32 KiB over HTTP/2 may hold an eighth too, and each connection two thirds of what the others leave. Past that, a connection that has 32 KiB of them is refused more of them, and transactions.
+
+## A body that could never fit was told to retry
+
+A test sent 30 MB of empty statements to a node with a budget of 512 MiB, and once got `overloaded` in place of `too_large`. We suspected memory left over from the request before. But an idle node gave that answer every time from 31.5 MB on, and 0.5.0 did from 33. The verdict weighed only the parsed statements, and not the body, which had taken the rest of the room. Now it counts both.

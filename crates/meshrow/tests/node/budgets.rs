@@ -194,7 +194,9 @@ fn a_body_is_refused_before_its_values_outgrow_the_budget() {
     let array = |count| format!(r#"[["SELECT ?", [{}1]]]"#, "1,".repeat(count));
     post(array(125_000_000)).refused(413, "too_large", "budget of 512 MiB");
     post(array(15_000_000)).refused(400, "bad_request", "at most 32766 parameters");
-    post(format!(r#"[{}""]"#, r#""","#.repeat(10_000_000))).refused(413, "too_large", "budget");
+    for count in [10_000_000, 11_500_000] {
+        post(format!(r#"[{}""]"#, r#""","#.repeat(count))).refused(413, "too_large", "budget");
+    }
     let insert = |at| json!([["INSERT INTO items VALUES (?, ?)", [at, "x".repeat(20 << 20)]]]);
     let replies = at_once(24, |at| post(insert(at).to_string()));
     assert!(replies.iter().all(|reply| matches!(reply.status, 200 | 429)), "{replies:?}");

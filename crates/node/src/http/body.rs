@@ -142,12 +142,18 @@ pub(super) async fn read(body: &mut Body, limit: usize) -> Result<Bytes, ApiErro
 
 /// Parses statements for as long as there is memory for them, and otherwise notes why not. Each is read
 /// as an `S`.
-struct Statements<'a, S>(&'a mut Option<ApiError>, PhantomData<S>);
+struct Statements<'a, S> {
+    shortage: &'a mut Option<ApiError>,
+    /// What the request takes besides its values. Without it, one that can never fit would be told to retry.
+    text_bytes: usize,
+    form: PhantomData<S>,
+}
 
 impl<'a, S: DeserializeOwned + Into<Statement>> Statements<'a, S> {
     fn parse(json: &str, shortage: &'a mut Option<ApiError>) -> serde_json::Result<Vec<Statement>> {
         let mut parser = Deserializer::from_str(json);
-        parser.deserialize_seq(Self(shortage, PhantomData)).and_then(|it| parser.end().map(|()| it))
+        let visitor = Self { shortage, text_bytes: (COPIES - 1) * json.len(), form: PhantomData };
+        parser.deserialize_seq(visitor).and_then(|it| parser.end().map(|()| it))
     }
 }
 
@@ -159,12 +165,12 @@ impl<'de, S: DeserializeOwned + Into<Statement>> Visitor<'de> for Statements<'_,
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Self::Value, A::Error> {
-        let (mut statements, mut size) = (Vec::new(), 0);
+        let (mut statements, mut size) = (Vec::new(), self.text_bytes);
         while let Some(statement) = seq.next_element::<S>()?.map(S::into) {
             size += statement.size();
             statements.push(statement);
             if let Err(error) = budget::check_rest(size + RESULT_BYTES * statements.len(), size) {
-                return Err(de::Error::custom(self.0.insert(error)));
+                return Err(de::Error::custom(self.shortage.insert(error)));
             }
         }
         Ok(statements)

@@ -1,6 +1,6 @@
 # What became of the tests of 0.5.0
 
-**In short.** 132 tests of 0.5.0 were gone by name, and no planted bug. Eleven had been lost, and are back. The others were renamed, or went with their mechanism. No restored test showed a fault. A model that wrote none of the code made this account, by reading each commit that removed a name.
+**In short.** 132 tests of 0.5.0 were gone by name. No planted bug was. Eleven had been lost, and are back. The others were renamed, or went with their mechanism. No restored test showed a fault. A model that wrote none of the code made this account, by reading each commit that removed a name.
 
 ## Tests that were gone by name
 
@@ -47,13 +47,13 @@ Independent tests of earlier releases left a script for each bug. They are not i
 | [Nine that already could not at 0.5.0](checks-of-0.5.0.md#old-scripts-that-no-longer-stage-their-cases) | Mostly, both nodes of a pair vote | The tests named there, which all still exist |
 | Four of undo beside an absent member | The undo is refused without force. With force added, all four pass | `two_undos_beside_an_absent_member_that_had_undone_an_update_lose_no_row` and its neighbours in `history::several` |
 | [A restore deleted a sound file](bugs/restore_deletes_sound_file.md) | A node that loses `log/` keeps all its rows, and sets nothing aside | `a_restore_keeps_a_sound_file_that_has_pruned_writes_which_the_backup_lacks` |
-| A lost region's DNS names | Its 90 joiners were not all healthy within a minute | `names_that_get_no_answer_hold_up_no_other_and_are_asked_once` |
+| A lost region's DNS names | Its 90 joiners were not all healthy within a minute. On 24 cores, 0edf80d4 passes | `names_that_get_no_answer_hold_up_no_other_and_are_asked_once` |
 
 217 of those that passed ran again on e83af2ea, and all passed. The other eight take minutes, or need other programs.
 
 Five more time one node or one path. On 0b295b3d, on three cores of a machine with a load above 100, two passed and three missed their limits: many tables beside open transactions, 9,000 subscriptions, and waiting strict writes. On eight quiet cores, e83af2ea passed those three. The last is a known issue when CPU is short.
 
-FLEET
+Five start a fleet of dozens of regions, and all passed: four on 0edf80d4, and the merge of many regions on b1a78a7a, in 23 s.
 
 **Joiners on saturated cores.** Those 90 took 32 s in one run, 108 in another, and over a minute in three more. 0.5.0 took 47 s, in one run. Each node had a thirtieth of a core. The slow ones had 3 to 5 MB unread in their UDP sockets, so they worked on frames that were half a minute old. Dropping a datagram that has waited longer than its life might end that sooner. We did not try it.
 
@@ -63,6 +63,6 @@ FLEET
 
 | Test | Cause |
 |---|---|
-| `random_faults_leave_claims_linearizable` | `.ci/new-seeds` drew an offset that led out of the seeds that have claims, as nine draws in ten would. It now draws a smaller one |
+| `random_faults_leave_claims_linearizable` | `.ci/new-seeds` drew an offset that led out of the seeds that have claims, as nine draws in ten would. It now draws a smaller one. The test passes from 17267125 |
 | `nodes_converge_under_schemas_that_the_rules_would_refuse` | Every node matched, but none of the 40 histories made a generated column fail, which the test demands. It could go on until one does, as the simulator's do |
 | `a_leaders_crash_pauses_claims_for_under_three_seconds` | Seed 172671527, the 278th, paused for 3.15 s. It is not traced |

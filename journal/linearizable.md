@@ -164,6 +164,8 @@ A further 2,600 seeds, over four commits and the first six ranges, broke no prom
 | 2700300064 | In a fleet of two, an old clone took the place of a leader that was cut off. The term was broken and ended at slot 34, so the original, which had slot 35, was expelled. That is the design |
 | 4700300000 | Two of three voters booted from images that lacked a seal. That is a [known limit](../docs/known-issues.md#data-can-be-old-or-lost), and claims play no part |
 
+Before the release, SWEEP more ran from all eleven ranges: 1,050 at 0b295b3d, 700 with the core of 264f75b1, and LAST at 355ade08. None broke a promise inside the fault model. Seed 2741002829 failed beyond it at all three, as 2700300064 had: an old clone of one of two voters took the place of the leader, which was cut off with two slots that nobody else had. The quicker simulation passed seeds 500,000 to 519,999 at 355ade08.
+
 `meshrow-check run --claim-rate 100` records claims, counters, transfers and locks on real processes, over HTTP and PostgreSQL. The checker was `todc-utils`, and [is now `porcupine-rs`](independent-checks.md). The default storm leaves no majority for most of its length, so add `--faults 2` to see more changes of leader. Three runs of 100 to 160 s kept the promise, with 2,300 writes and 147 in doubt. With its reads made local, the checker failed a run of 69 writes.
 
 With `--volumes` it cuts the power too. A run of 159 s on up to nine nodes had 12 power cuts, three of them of the whole fleet, with wipes, copies, a rollback, retirements, joins and schema changes. It kept every promise, with 1,216 linearizable writes and 55 in doubt. The first such run failed the check of keys, which did not know that a node may refuse an older key after a boot.

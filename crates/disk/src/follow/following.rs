@@ -419,8 +419,8 @@ impl<'a> Writer<'a> {
             tracing::warn!("this follower goes back: its upstream lacks writes that it has shown");
             replica.setbacks += 1;
         }
-        self.inner.shared.shown.set(&outline);
-        replica.replace(&mut draft.db, outline, draft.scope.clone())?;
+        let swap = || replica.replace(&mut draft.db, outline.clone(), draft.scope.clone());
+        self.inner.shared.shown.replace(&outline, swap)?;
         if self.may_answer {
             self.mark.set(replica.count());
         }

@@ -30,6 +30,8 @@ pub struct Shown {
     pub mark: Mutex<MarkFile>,
     /// How often the fleet state has given way to one that lacked some of it.
     setbacks: AtomicU64,
+    /// Readers may still see rows that the fleet state has just given up.
+    is_going_back: AtomicBool,
 }
 
 #[derive(Default)]
@@ -40,6 +42,10 @@ struct Latest {
 }
 
 impl Latest {
+    fn has_more_than(&self, other: &FleetState) -> bool {
+        !self.fleet_state.is_empty() && !other.covers(&self.fleet_state.position().into())
+    }
+
     fn print(&self) -> Option<Arc<Arc<str>>> {
         let has_token = !self.is_recovering && !self.fleet_state.is_empty();
         has_token.then(|| Arc::new(Token::from(self.fleet_state.position()).to_string().into()))
@@ -57,14 +63,34 @@ impl Shown {
 
     pub fn set(&self, fleet_state: &FleetState) {
         let latest = &mut *self.latest.lock();
-        if !latest.fleet_state.is_empty()
-            && !fleet_state.covers(&latest.fleet_state.position().into())
-        {
+        if latest.has_more_than(fleet_state) {
             self.setbacks.fetch_add(1, SeqCst);
         }
         *latest = Latest { fleet_state: fleet_state.clone(), ..Latest::default() };
         self.token.store(None);
         self.mark.lock().advance(fleet_state);
+    }
+
+    /// Does the same as [`set`](Self::set) for a file that readers go on reading while `swap` replaces it.
+    /// If that takes writes back, no token covers both its old rows and its new ones, so no read that
+    /// overlaps it gets one.
+    pub fn replace<E>(
+        &self,
+        fleet_state: &FleetState,
+        swap: impl FnOnce() -> Result<(), E>,
+    ) -> Result<(), E> {
+        let goes_back = self.latest.lock().has_more_than(fleet_state);
+        self.is_going_back.store(goes_back, SeqCst);
+        self.set(fleet_state);
+        let swapped = swap();
+        if goes_back {
+            if swapped.is_err() {
+                self.begin_recovery();
+            }
+            self.setbacks.fetch_add(1, SeqCst);
+            self.is_going_back.store(false, SeqCst);
+        }
+        swapped
     }
 
     /// Does the same as [`add`](Self::add) for a follower, whose fleet state is an outline.
@@ -96,11 +122,46 @@ impl Shown {
             token
         });
         // After that, since a setback is counted before its token can be had.
-        if since.0 != self.setbacks.load(SeqCst) {
+        if self.is_going_back.load(SeqCst) || since.0 != self.setbacks.load(SeqCst) {
             let message = "this node has started again from a peer's copy, so no token covers \
                            what was read before that: read again";
             return Err(ApiError::new(Code::NotReady, message));
         }
         Ok(token.as_deref().cloned())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use meshrow_core::author::Author;
+    use meshrow_core::control::MemberInfo;
+    use meshrow_core::ids::{FleetId, MemberId, OriginId, TxnId};
+
+    use super::*;
+
+    #[test]
+    fn a_read_gets_no_token_while_the_file_is_replaced_by_one_that_lacks_a_write() {
+        let ((name, region, http), origin) = (Default::default(), OriginId(1));
+        let member_info = MemberInfo { name, region, address: ([127, 0, 0, 1], 1).into(), http };
+        let mut without = FleetState::default();
+        without.apply(&Author::new(origin).found(1, FleetId(1), MemberId(1), member_info));
+        let (mut with, id) = (without.clone(), TxnId { origin, version: 2 });
+        with.apply(&Txn::of_rows(id, 100, Vec::new(), Bytes::from_static(b"rows")));
+
+        let shown = Shown::default();
+        let has_token = |since| shown.token(since).is_ok_and(|it| it.is_some());
+        shown.set(&without);
+        for (next, goes_back) in [(&with, false), (&without, true)] {
+            let mut reads = vec![shown.begin_reading()];
+            let swap = || {
+                assert_eq!(has_token(shown.begin_reading()), !goes_back);
+                reads.push(shown.begin_reading());
+                Ok::<_, ()>(())
+            };
+            shown.replace(next, swap).unwrap();
+            assert!(reads.into_iter().all(|it| has_token(it) != goes_back));
+            assert!(has_token(shown.begin_reading()));
+        }
     }
 }

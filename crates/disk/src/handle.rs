@@ -254,6 +254,11 @@ impl Disk {
         }
     }
 
+    /// Whether it is a follower's, and is just giving up writes that it has shown.
+    pub fn is_going_back(&self) -> bool {
+        self.shared.shown.is_going_back()
+    }
+
     pub fn begin_reading(&self) -> Reading {
         self.shared.shown.begin_reading()
     }

@@ -208,6 +208,9 @@ impl Asking {
         if self.is_linearizable {
             Box::pin(node.await_claims()).await?;
         }
+        if self.wants_token {
+            node.await_swap().await;
+        }
         let reading = node.begin_reading();
         let new_sink = |spool| Lines::new(spool).with_text_bytes(self.wants_text_bytes);
         let lines = node.query(statement, None, &self.options, new_sink).await?;

@@ -84,6 +84,13 @@ impl Node {
         Err(ApiError::new(Code::TokenExpired, message))
     }
 
+    /// Waits while a follower swaps its file for one that lacks a write. A read gets no token meanwhile.
+    pub async fn await_swap(&self) {
+        while self.0.disk.is_going_back() {
+            Box::pin(tokio::time::sleep(Duration::from_millis(1))).await;
+        }
+    }
+
     /// Call it before a client reads, for [`read_token`](Self::read_token).
     pub fn begin_reading(&self) -> Reading {
         self.0.disk.begin_reading()

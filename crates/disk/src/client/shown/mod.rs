@@ -107,6 +107,11 @@ impl Shown {
         self.token.store(None);
     }
 
+    /// Whether a read that began now would get no token, since the file is being [replaced](Self::replace).
+    pub fn is_going_back(&self) -> bool {
+        self.is_going_back.load(SeqCst)
+    }
+
     pub fn begin_reading(&self) -> Reading {
         Reading(self.setbacks.load(SeqCst))
     }
@@ -122,7 +127,7 @@ impl Shown {
             token
         });
         // After that, since a setback is counted before its token can be had.
-        if self.is_going_back.load(SeqCst) || since.0 != self.setbacks.load(SeqCst) {
+        if self.is_going_back() || since.0 != self.setbacks.load(SeqCst) {
             let message = "this node has started again from a peer's copy, so no token covers \
                            what was read before that: read again";
             return Err(ApiError::new(Code::NotReady, message));

@@ -164,7 +164,7 @@ A further 2,600 seeds, over four commits and the first six ranges, broke no prom
 | 2700300064 | In a fleet of two, an old clone took the place of a leader that was cut off. The term was broken and ended at slot 34, so the original, which had slot 35, was expelled. That is the design |
 | 4700300000 | Two of three voters booted from images that lacked a seal. That is a [known limit](../docs/known-issues.md#data-can-be-old-or-lost), and claims play no part |
 
-Before the release, SWEEP more ran from all eleven ranges: 1,050 at 0b295b3d, 700 with the core of 264f75b1, and LAST at 355ade08. None broke a promise inside the fault model. Seed 2741002829 failed beyond it at all three, as 2700300064 had: an old clone of one of two voters took the place of the leader, which was cut off with two slots that nobody else had. The quicker simulation passed seeds 500,000 to 519,999 at 355ade08.
+Before the release, 2,000 more ran from all eleven ranges: 1,050 at 0b295b3d, 700 with the core of 264f75b1, and 250 at 355ade08. None broke a promise inside the fault model. Seed 2741002829 failed beyond it at all three, as 2700300064 had: an old clone of one of two voters took the place of the leader, which was cut off with two slots that nobody else had. The quicker simulation passed seeds 500,000 to 519,999 at 355ade08.
 
 `meshrow-check run --claim-rate 100` records claims, counters, transfers and locks on real processes, over HTTP and PostgreSQL. The checker was `todc-utils`, and [is now `porcupine-rs`](independent-checks.md). The default storm leaves no majority for most of its length, so add `--faults 2` to see more changes of leader. Three runs of 100 to 160 s kept the promise, with 2,300 writes and 147 in doubt. With its reads made local, the checker failed a run of 69 writes.
 
@@ -217,4 +217,4 @@ A new term's first offer often overtook its decree, and was dropped until the re
 - **Only clients of voters** are spared the way back through the broadcast.
 - **About one crash in forty pauses the farthest client for over 3 s,** by up to 0.4 s in the simulator.
 - **Measure on a quiet machine,** three times, with keys, and with etcd's rates among regions.
-- **Sweep the remaining seeds** of 20,000 with claims. That takes about nine hours of one core.
+- **Sweep the remaining seeds** of 20,000 with claims on whole engines. 4,900 have run, and the rest take about seven hours of one core.

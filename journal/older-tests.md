@@ -49,7 +49,7 @@ Independent tests of earlier releases left a script for each bug. They are not i
 | [A restore deleted a sound file](bugs/restore_deletes_sound_file.md) | A node that loses `log/` keeps all its rows, and sets nothing aside | `a_restore_keeps_a_sound_file_that_has_pruned_writes_which_the_backup_lacks` |
 | A lost region's DNS names | Its 90 joiners were not all healthy within a minute. On 24 cores, 0edf80d4 passes | `names_that_get_no_answer_hold_up_no_other_and_are_asked_once` |
 
-217 of those that passed ran again on e83af2ea, and all passed. The other eight take minutes, or need other programs.
+217 of those that passed ran again on e83af2ea, and 160 of them on b1a78a7a. All passed. The other eight take minutes, or need other programs.
 
 Five more time one node or one path. On 0b295b3d, on three cores of a machine with a load above 100, two passed and three missed their limits: many tables beside open transactions, 9,000 subscriptions, and waiting strict writes. On eight quiet cores, e83af2ea passed those three. The last is a known issue when CPU is short.
 

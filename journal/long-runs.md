@@ -1,6 +1,6 @@
 # What bounds the rates, and what long runs add
 
-**In short.** The runs of peers' rows are bound by the nodes that feed them, and not by the one that is measured. Runs of 7 s had also hidden a cost: past a million rows, versions overflow their queue, and an own update then searched every run. That search now takes 5% of the writer in place of 12. **It gave no gain in rate that we could show,** and two cores still take up to an eighth fewer own rows than in 0.5.0.
+**In short.** The runs of peers' rows are bound by the nodes that feed them, and not by the one that is measured. Runs of 7 s had also hidden a cost: past a million rows, versions overflow their queue, and an own update then searched every run. That search now takes 5% of the writer in place of 12. **It gave no gain in rate that we could show,** and two cores still take fewer own rows than in 0.5.0: 1 to 12% here, and 1 to 4% in the release's two runs.
 
 Figures of "the EPYC" are from an idle machine of 32 cores, with LTO. Profiles are from a busy Xeon, without LTO, one run each.
 
@@ -17,7 +17,7 @@ Four feeders of six cores each made a quarter of the rows, and the measured node
 | 240k | On | 186k | 4,444 | 4,323 | 96% | 63% |
 | | Off | 197k | 4,111 | 3,914 | 96% | 63% |
 
-- **Nearly all of the lag is a wait at the origin.** A feeder applies the other feeders' rows too. At 200,000 that is 150,000 at 3.3 µs, and 50,000 of its own at about 9: its whole writer. More feeders do not fit on 32 cores, and no number of them would leave a feeder less work than the measured node has. So this benchmark cannot show 300,000. That needs origins that store nothing, or a fleet of many machines.
+- **Nearly all of the lag is a wait at the origin.** A feeder applies the other feeders' rows too. At 200,000 that is 150,000 at 3.3 µs, and 50,000 of its own at about 9: its whole writer. More feeders do not fit on 32 cores, and no number of them would leave a feeder less work than the measured node has. The release's runs reached 229,000 for 4 s, with feeders 97% busy. So this benchmark cannot show 300,000. That needs origins that store nothing, or a fleet of many machines.
 - **The fall to 131,000 did not recur.** The transport [no longer takes a sound path for lossy](real-rates.md#the-stalls-that-remain), which may be why. We did not run the old transport again.
 - **[The pace](fair-by-cost.md) costs up to 6% of the rate, and adds 200 to 700 ms near the limit.** Peers that are 93% busy are often over 50 ms late, so it throttles. We left it as it is, since it is what protects small writes in a burst.
 
@@ -84,4 +84,5 @@ An update of 500,000 rows took 8.0 times bare SQLite's time to reach a peer, in 
 3. Let the pace's target grow while no small writes are at stake.
 4. Wake each clients' thread once for a batch's replies.
 5. Keep a row's place from its lookup to its edit: about 3% of the writer.
-6. HTTP and JSON still allocate for each value. Parsing is a fifth of the clients' thread, and the kernel over a quarter.
+6. With 128 clients, one-row writes reached 0.60 and 0.67 times PostgreSQL's rate in the release's runs, and 0.5.0's reached 0.87 and 0.93. We do not know why. Try them with evaluation off, and without the publisher.
+7. HTTP and JSON still allocate for each value. Parsing is a fifth of the clients' thread, and the kernel over a quarter.

@@ -1,10 +1,55 @@
 # Figures of 0.6.0
 
-RELEASE
+**In short.** On four cores the release takes about one and a half times the rows of 0.5.0, where we had aimed for over twice. On two cores it takes no more. Small writes stay within 250 ms in 20 of the bad hour's 21 phases, where 0.5.0 did in 14. Three things are worse, and none is traced: small writes in a plain burst, one-row writes from 128 clients, and the time of a large update.
+
+## The release against 0.5.0
+
+Commit b1a78a7a and 0.5.0 ran [`experiments/release/run`](../experiments/release/run) in turn, with LTO and the seeds 73210 to 73212, on 32 AMD EPYC cores. No check failed. **The host favoured the new code:** the machine waited for it 419, 156 and 71 s in 0.5.0's runs, and 220, 6 and 17 in the release's. The third turn left the rates out for want of time, so those have two runs and not three.
+
+| 60 nodes in calm | 0.5.0 | 0.6.0 |
+|---|---|---|
+| p99 lag, ms | 138, 142, 141 | 139, 142, 138 |
+| Excess at p50 | 7.6, 4.2, 5.0 | 9.0, 4.2, 4.4 |
+| At p99 | 18.5, 7.6, 63 | 23, 8.2, 24 |
+| After 5% are killed | 19, 7.8, 10 | 20, 8.5, 10 |
+| CPU for a row, µs | 57, 48, 53 | 58, 48, 54 |
+
+The host's noise is larger than any difference here. [Quieter runs](#the-first-comparison-with-050) of earlier commits had the new code 4 to 16% dearer in CPU, and we do not take these for proof that this is gone.
+
+| Six nodes, ms | Small writes' p99: 0.5.0 | 0.6.0 | Longest acknowledgement: 0.5.0 | 0.6.0 | Reads' p99: 0.5.0 | 0.6.0 |
+|---|---|---|---|---|---|---|
+| Calm | 118, 118, 118 | 121, 119, 118 | 10, 11, 11 | 17, 8, 8 | 1.2, 1.1, 1.9 | 2.5, 1.6, 1.3 |
+| Burst | 142, 132, 168 | **310, 208, 186** | 68, 67, 120 | 177, 141, 126 | 44, 19, 90 | 37, 12, 100 |
+| Update of 1M rows | 275, 282, 320 | 193, 222, 212 | 229, 212, 248 | 156, 142, 172 | 26, 14, 14 | **620**, 28, 23 |
+| Delete of 1M rows | 171, 173, 190 | 190, 149, 232 | 110, 116, 159 | 111, 84, 192 | 178, 57, 51 | 70, 13, 14 |
+| Index | 362, 164, 225 | 182, 141, 182 | 240, 107, 145 | 102, 62, 109 | 33, 9, 32 | 38, 6, 14 |
+| Retry loop | 200, 150, 182 | 139, 136, 138 | 76, 78, 97 | 22, 17, 20 | 18, 5, 7 | 5, 2, 4 |
+| A relay's death in a burst | 1,323, 299, 257 | 218, 243, 193 | 619, 252, 252 | 134, 321, 286 | 273, 90, 30 | 19, 10, 19 |
+
+The burst's own writes had a p99 of 1,703, 916 and 2,994 ms with 0.5.0, and 483, 447 and 261 now. The update was everywhere in 4.2, 5.8 and 5.4 times SQLite's time, and now in 7.1, 5.9 and 6.2.
+
+| Rows in memory | Offered | 0.5.0: thousands taken; p99 lag, ms | 0.6.0 |
+|---|---|---|---|
+| Own, two cores | 65,000 | 63, 66; 1,143, 410 | 65, 65; 292, 382 |
+| | 100,000 | 70, 72 | 69, 69 |
+| Own, four cores | 90,000 | 60, 65; 6,554, 5,134 | 90, 89; 137, 145 |
+| | 140,000 | 69, 70 | 110, 116 |
+| Half own, four cores | 120,000 | 87, 93; 5,802, 4,250 | 121, 119; 182, 219 |
+| | 200,000 | 98, 100 | 144, 150 |
+| Peers', four cores | 140,000 | 116, 117; 4,556, 5,060 | 142, 142; 140, 153 |
+| | 240,000 | 121, 160 | 228, 229 |
+
+[On another day](real-rates.md#against-050), 0.5.0 took 95,000 of its own rows on four cores, and 119,000 with half its own. So the host may account for much of the gain in those two rows.
+
+| One-row writes a second, over PostgreSQL's | 0.5.0 | 0.6.0 |
+|---|---|---|
+| 1 client | 0.65, 0.77 | 0.81, 0.70 |
+| 16 | 0.90, 0.91 | 0.93, 0.97 |
+| 128 | 0.93, 0.87 | **0.67, 0.60** |
 
 ## The first comparison with 0.5.0
 
-Until the last day, we had timed each part of this release by itself, mostly on a busy machine. Then commit 0b295b3d and 0.5.0 ran in turn on a quiet one, with the commands above and the seed 90411. **The new code was worse at the main job.**
+Until the last day, we had timed each part of this release by itself, mostly on a busy machine. Then commit 0b295b3d and 0.5.0 ran in turn on a quiet one, with the same fleets and the seed 90411 for the bad hour. **The new code was worse at the main job.**
 
 | | 0.5.0 | 0b295b3d |
 |---|---|---|

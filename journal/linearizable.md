@@ -67,7 +67,7 @@ So one thread has room for both aims, even with keys. But 10,000 keyed claims a 
 
 ## Beside etcd
 
-[`benches/claims`](../crates/meshrow/benches/claims/main.rs) gives both the same clients, over HTTP/2 and gRPC, without idempotency keys. [The manual](../docs/performance.md#linearizable-tables) has the latest figures.
+[`benches/claims`](../crates/meshrow/benches/claims/main.rs) gives both the same clients, over HTTP/2 and gRPC, without idempotency keys. [Figures of 0.6.0](figures-of-0.6.0.md#linearizable-tables) has the latest figures.
 
 ### What made claims quicker
 

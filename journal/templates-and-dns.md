@@ -1,6 +1,6 @@
 # Templates and DNS
 
-**The problem.** A model that tried Meshrow in place of Consul had to write a renderer and a DNS server by hand. We wanted 50,000 answers a second on one core, and a commit shown within 5 ms by DNS and 20 ms by a template. [The figures](../docs/performance.md#dns-and-templates) meet those, but for a template of 5,000 rows, which takes 16 ms at the median and 24 at p99.
+**The problem.** A model that tried Meshrow in place of Consul had to write a renderer and a DNS server by hand. We wanted 50,000 answers a second on one core, and a commit shown within 5 ms by DNS and 20 ms by a template. [The figures](figures-of-0.6.0.md#dns-and-templates) meet those, but for a template of 5,000 rows, which takes 16 ms at the median and 24 at p99.
 
 ## Templates
 

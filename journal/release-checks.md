@@ -53,9 +53,22 @@ The first two agreed on a record of 2,900 requests from 50 nodes. With one ackno
 - A full link. The records had only cuts, loss and jitter.
 - The targets for lag and rate. Those are the benchmark's.
 
+## The last check
+
+It ran on a release build of 5e9525ce without LTO, with its files in memory. Other jobs used about a third of the machine's 32 cores.
+
+LASTCHECK
+
+| The recorder's seed and setting | Writes; claims | Result |
+|---|---|---|
+| 106: syncs of 10 to 70 ms, with power cuts and an old image | 16,095; 889 | Held |
+| 107: five members and three followers, with kills, pauses, cuts and an old image | 42,049; 4,536 | Held, with every check of time |
+| 108: back and forth with 0.5.0, with slow syncs | 10,593 | Held |
+R9
+
 ## Every run
 
-Until the last runs, the machine's 32 cores had a load of 80 to 430. "Lowered" marks a build whose thresholds for sorting, spilling and pruning were lowered, so that nearly every write is evaluated.
+Before that, the machine's 32 cores had a load of 80 to 430. "Lowered" marks a build whose thresholds for sorting, spilling and pruning were lowered, so that nearly every write is evaluated.
 
 | Commit | The recorder's seed and setting | Writes; claims | Result |
 |---|---|---|---|
@@ -75,6 +88,8 @@ Every check that is not about time held in all five, apart from that one read of
 | e83af2ea | The same, seed 7303 | Passed, and needed none |
 | e83af2ea | The same with all the remedies, seeds 7302, 7304 and 7305 | Passed. The first two needed one each |
 | e83af2ea | The same, seeds 7302 and 7306 to 7309, six runs | One passed. We stopped five, of which three had shown why a remedy sometimes did not come: the checker gave up on its question after 15 s. It now sets a timeout |
+| e83af2ea | The same with that timeout, seeds 7308 and 7309 | Passed |
+| 5e9525ce | 50 nodes, seed 7310 | Stopped after three minutes and not judged, to make room for the last check |
 
 No other promise was broken in any of them.
 

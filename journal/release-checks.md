@@ -1,6 +1,6 @@
 # The recorded checks before 0.6.0 was released
 
-**In short.** A second model that wrote none of the code went on from [the first pass](independent-checks.md). It listed the promises again, gave the recorder checks for those that had none, and read the last changes as they were made. Reading found one wrong answer, which is fixed. No record showed a lost, torn or revived write.
+**In short.** A second model that wrote none of the code went on from [the first pass](independent-checks.md). It listed the promises again, gave the recorder checks for those that had none, and read the last changes as they were made. Reading found one wrong answer, which is fixed. No record showed a lost, torn or revived write, and [the last check](#the-last-check) kept every promise.
 
 ## What was found
 
@@ -57,14 +57,22 @@ The first two agreed on a record of 2,900 requests from 50 nodes. With one ackno
 
 It ran on a release build of 5e9525ce without LTO, with its files in memory. Other jobs used about a third of the machine's 32 cores.
 
-LASTCHECK
+```sh
+meshrow-check run --nodes 50 --duration 600 --seed 7301 --claim-rate 100 --followers 4 --volumes
+```
+
+**It passed,** on the seed that had failed twice before. In 635 s it recorded 98,015 acknowledged writes and 6,871 linearizable ones, through 8 power cuts, 4 restarts of the fleet, 7 retirements and 4 joins. The nodes agreed within 2.2 s at each of 11 pauses. The slowest write on a cut-off node took 84 ms.
 
 | The recorder's seed and setting | Writes; claims | Result |
 |---|---|---|
 | 106: syncs of 10 to 70 ms, with power cuts and an old image | 16,095; 889 | Held |
 | 107: five members and three followers, with kills, pauses, cuts and an old image | 42,049; 4,536 | Held, with every check of time |
 | 108: back and forth with 0.5.0, with slow syncs | 10,593 | Held |
-R9
+| 109: 48 writers, of whose transactions 22,913 were evaluated, with power cuts and full disks | 52,420; 4,180 | Held, with every check of time |
+
+The judge noticed all 22 ways of spoiling the first of these records.
+
+Two small fixes came later, to the reading of requests' bodies and to tokens while a file goes back. So two shorter runs followed on 715bb43e, and both passed: the recorder with seed 110 and 39,114 writes, and the checker with seed 7311 on nine nodes and four followers, for 125 s. The run of 50 nodes was not repeated.
 
 ## Every run
 

@@ -1,6 +1,6 @@
 # The recorded checks before 0.6.0 was released
 
-**In short.** A second model that wrote none of the code went on from [the first pass](independent-checks.md). It listed the promises again, gave the recorder checks for those that had none, and read the last changes as they were made. Reading found one wrong answer, which is fixed. No record showed a lost, torn or revived write, and [the last check](#the-last-check) kept every promise.
+**In short.** A second model that wrote none of the code went on from [the first pass](independent-checks.md). It listed the promises again, gave the recorder checks for those that had none, and read the last changes as they were made. Reading found one wrong answer, which is fixed. No record showed a lost, torn or revived write, and [the last check](#the-last-check) kept every numbered promise. In one run a lease's rows went 48 ms late.
 
 ## What was found
 
@@ -61,7 +61,7 @@ It ran on a release build of 5e9525ce without LTO, with its files in memory. Oth
 meshrow-check run --nodes 50 --duration 600 --seed 7301 --claim-rate 100 --followers 4 --volumes
 ```
 
-**It passed,** on the seed that had failed twice before. In 635 s it recorded 98,015 acknowledged writes and 6,871 linearizable ones, through 8 power cuts, 4 restarts of the fleet, 7 retirements and 4 joins. The nodes agreed within 2.2 s at each of 11 pauses. The slowest write on a cut-off node took 84 ms.
+**It passed,** on the seed that had failed twice before. In 635 s it recorded 98,015 acknowledged writes and 6,871 linearizable ones, through 8 power cuts, 4 restarts of the fleet, 7 retirements and 4 joins. The nodes agreed within 2.2 s at each of 11 pauses. The slowest write on a cut-off node took 84 ms. Twice the fleet waited for an operator, as the manual says it does, and the checker acted as one: it brought an absent voter back, and it gave `--disk-lost` for one disk.
 
 | The recorder's seed and setting | Writes; claims | Result |
 |---|---|---|
@@ -73,6 +73,8 @@ meshrow-check run --nodes 50 --duration 600 --seed 7301 --claim-rate 100 --follo
 The judge noticed all 22 ways of spoiling the first of these records.
 
 Two small fixes came later, to the reading of requests' bodies and to tokens while a file goes back. So two shorter runs followed on 715bb43e, and both passed: the recorder with seed 110 and 39,114 writes, and the checker with seed 7311 on nine nodes and four followers, for 125 s. The run of 50 nodes was not repeated.
+
+A last run of the recorder on that code, with seed 111, had 76,740 writes and 8,918 claims, through old images, a wipe and faults of followers. **One of its 2,894 checks of a lease's end failed:** the rows still showed 1.048 s after the TTL, where the manual says 1 s. The node was a busy writer, and a build ran on the machine's other cores. The timers alone can take about 0.55 s of that second, and the delete then waits for its turn. We did not trace it, or run it again. All else held.
 
 ## Every run
 

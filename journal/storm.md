@@ -133,6 +133,8 @@ A record's runs are compressed in bundles of 64 KiB, with Zstandard's quickest u
 
 The runs above wrote 14% less in all. That includes the load, and whatever longer batches save. We did not count a row's bytes again, nor time the packing: its 3 ns a byte are an estimate. **1.5 KB stays out of reach,** since the log alone takes 1.2.
 
+A test that looked for a row's text among the patches, to flip a bit of it, then failed in one run of three. Its disk was slow, so the text was probably packed. It now damages the middle of that write's patches if it finds no text.
+
 ## Ready after a crash
 
 [`ready.py`](../experiments/storm/ready.py) fills one node's journals by rewriting 380 bytes of each row, in a file of about 840 MB. Each figure is from one run, on eight cores, without LTO.

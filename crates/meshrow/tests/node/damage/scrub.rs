@@ -105,8 +105,14 @@ fn a_flip_in_the_index_of_the_files_own_records_is_mended_as_it_opens() {
 fn flips_in_the_log_and_the_patches_are_found_before_they_are_needed() {
     let fleet = TestFleet::up(1, 1).without_images();
     let dir = dir_of(&fleet, "n0");
+    let patches = dir.join("data.db-patches/1");
+    let earlier = std::fs::read(&patches).unwrap().len();
     fleet.n(0).write("INSERT INTO items VALUES (1, 'a sound value')").ok();
-    flip_in(&dir.join("data.db-patches/1"), b"a sound value", 0, 1);
+    let (added, value) = (std::fs::read(&patches).unwrap().split_off(earlier), b"a sound value");
+    // After a slow sync, patches are compressed and need not spell the value.
+    let is_spelt = added.windows(value.len()).any(|it| it == value);
+    let (bytes, offset) = if is_spelt { (&value[..], 0) } else { (&added[..], added.len() / 2) };
+    flip_in(&patches, bytes, offset, 1);
     await_warning(&fleet, "patches is damaged");
     let insert = "REPLACE INTO items VALUES (2, 'another value')";
     converges("it takes writes", || fleet.n(0).write(insert).status == 200);

@@ -283,7 +283,7 @@ pub enum Standing {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VersionVector {
     /// The format of the sender's messages: its fleet's, but none before [`OLDEST_LINKED_FORMAT`].
-    /// Version 0.5.0 gives its fleet's, or zero if it has none.
+    /// Version 0.6.0 gives none before 5, even when it is empty.
     pub format: u32,
     pub standing: Standing,
     pub decree: u64,
@@ -307,6 +307,11 @@ impl VersionVector {
             prune_point: fleet_state.prune_point(),
             held,
         }
+    }
+
+    /// Whether it comes from an earlier release, in a fleet where that must not meet this one.
+    pub fn is_outdated(&self) -> bool {
+        self.format < OLDEST_LINKED_FORMAT && !self.held.is_empty()
     }
 
     pub fn version(&self, origin: OriginId) -> u64 {

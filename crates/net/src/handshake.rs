@@ -26,7 +26,7 @@
 //! *credentials*: the node's ticket's Ed25519 signature of its own key, if it has a ticket, and for
 //! each ticket that it knows of, 16 bytes of the HMAC-SHA256 of its own key under that ticket's
 //! public key. Then come a member's digests of its decrees, and the newest format that the program
-//! understands. 0.5.0 sends no format. Earlier releases send neither, and are refused. A
+//! understands. 0.5.0 and earlier send no format, and are refused. A
 //! dialler that does not trust the listener stops after step 2. If the reason is a fork, it stops
 //! after step 3, so that the listener can see the fork too. A listener that does not trust the
 //! dialler sends in step 4, on either lane, `ff ff`, 16 bytes and its reason (postcard). Those

@@ -47,8 +47,8 @@ impl Refusal {
             Self::Evicted => format!("{judged} has been evicted"),
             Self::SelfEvicted => format!("{judge} has been evicted"),
             Self::Outdated => format!(
-                "{judged} runs an earlier release, and this one runs only beside 0.5.0 at format 5; \
-                 first run 0.5.0 on every node until status shows format 5, or else stop every \
+                "{judged} runs an earlier release, and this one runs only beside 0.6.0 at format 6; \
+                 first run 0.6.0 on every node until status shows format 6, or else stop every \
                  node and start them all on this release"
             ),
             Self::LeftBehind => {

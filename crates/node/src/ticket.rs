@@ -85,10 +85,9 @@ fn tag(ticket: TicketKey, node: PublicKey) -> Tag {
 }
 
 /// Reads all that a peer shows: its credentials, its side, and the newest format that its program
-/// understands. Version 0.5.0 ends after the side. Earlier releases end before it, and give `None`.
+/// understands. Version 0.5.0 and earlier end before that, and give `None`.
 fn shown_in(bytes: &[u8]) -> Option<(Credentials, Option<Side>, u32)> {
-    let ((credentials, side), rest) = postcard::take_from_bytes(bytes).ok()?;
-    Some((credentials, side, postcard::from_bytes(rest).unwrap_or(OLDEST_LINKED_FORMAT)))
+    postcard::from_bytes(bytes).ok()
 }
 
 #[derive(Default)]
@@ -114,7 +113,7 @@ impl ByAllowList {
     }
 
     fn judge_program(&self, understood: u32, side: Option<Side>) -> Result<(), Refusal> {
-        // In such a fleet, 0.5.0 would pass this node's words on to releases that cannot read them.
+        // In such a fleet, 0.6.0 would pass this node's words on to releases that cannot read them.
         if understood <= OLDEST_LINKED_FORMAT && self.has_old_format() {
             return Err(Refusal::Outdated);
         }
@@ -208,25 +207,30 @@ mod tests {
     }
 
     #[test]
-    fn the_previous_release_is_heard_only_at_format_5_and_earlier_ones_never() {
+    fn the_previous_release_is_heard_only_at_format_6_and_earlier_ones_never() {
         use Refusal::{LeftBehind, Outdated};
         let (key, none) = (PublicKey([2; 32]), Credentials::default());
-        let side = founded(5).side_of(MemberId(1));
+        let side = founded(6).side_of(MemberId(1));
         let fourth = postcard::to_stdvec(&none).unwrap();
-        let [fifth, newcomer] = [side, None].map(|it| postcard::to_stdvec(&(&none, it)).unwrap());
+        let fifth = postcard::to_stdvec(&(&none, side)).unwrap();
+        let [sixth, newcomer] =
+            [side, None].map(|it| postcard::to_stdvec(&(&none, it, 6u32)).unwrap());
         let ours = judge(&founded(3), (MemberId(1), key), None).credentials();
         let verdicts = |state: &FleetState| {
             let judge = judge(state, (MemberId(3), PublicKey([1; 32])), None);
             assert_eq!(judge.judge(key, &ours), Ok(()));
-            assert_eq!([&fourth[..], &[]].map(|it| judge.judge(key, it)), [Err(Outdated); 2]);
-            [&fifth, &newcomer].map(|it| judge.judge(key, it))
+            assert_eq!(
+                [&fifth[..], &fourth, &[]].map(|it| judge.judge(key, it)),
+                [Err(Outdated); 3]
+            );
+            [&sixth, &newcomer].map(|it| judge.judge(key, it))
         };
         assert_eq!(verdicts(&FleetState::default()), [Ok(()); 2]);
-        (1..5).for_each(|format| assert_eq!(verdicts(&founded(format)), [Err(Outdated); 2]));
-        assert_eq!(verdicts(&founded(5)), [Ok(()); 2]);
+        (1..6).for_each(|format| assert_eq!(verdicts(&founded(format)), [Err(Outdated); 2]));
+        assert_eq!(verdicts(&founded(6)), [Ok(()); 2]);
 
-        let mut state = founded(5);
-        decree(&mut state, Decree::Format(6));
+        let mut state = founded(6);
+        decree(&mut state, Decree::Format(7));
         assert_eq!(verdicts(&state), [Err(LeftBehind), Ok(())]);
         decree(&mut state, Decree::Retire { member: MemberId(1), heir: MemberId(3) });
         assert_eq!(verdicts(&state), [Err(Refusal::Retired(1)), Ok(())]);

@@ -4,7 +4,7 @@ use crate::engine::delivery::backpressure::on_ask_behind;
 use crate::engine::delivery::inbox::Way;
 use crate::engine::sync::repeats::Repeats;
 use crate::engine::{Action, Channel, Engine, Now, surroundings};
-use crate::fleet_state::{FORMAT, FleetState, OLDEST_LINKED_FORMAT};
+use crate::fleet_state::{FORMAT, FleetState};
 use crate::ids::{Address, FleetId, MemberId, Micros};
 use crate::wire::{
     Envelope, Message, Pulled, Purpose, Reply, Rest, Standing, VersionVector, reach,
@@ -25,7 +25,7 @@ const TOO_NEW: &str =
     "its fleet writes a format that this version of Meshrow does not understand; upgrade this node";
 
 /// Why a peer of an earlier release is ignored.
-pub const TOO_OLD: &str = "it runs 0.5.0 or earlier, at a format before 5; first run 0.5.0 on every node until status shows format 5, or else stop every node and start them all on this release";
+pub const TOO_OLD: &str = "it runs 0.6.0 or earlier, at a format before 6; first run 0.6.0 on every node until status shows format 6, or else stop every node and start them all on this release";
 
 impl Engine {
     pub(super) fn on_frame(&mut self, now: Now, from: Address, frame: &[u8]) {
@@ -76,9 +76,7 @@ impl Engine {
             Message::VersionVector { summary, .. } if summary.format > FORMAT => {
                 self.node.out.act(Action::Rejected { from, reason: TOO_NEW });
             }
-            Message::VersionVector { summary, .. }
-                if (1..OLDEST_LINKED_FORMAT).contains(&summary.format) =>
-            {
+            Message::VersionVector { summary, .. } if summary.is_outdated() => {
                 self.node.out.act(Action::Rejected { from, reason: TOO_OLD });
             }
             Message::VersionVector { summary, ask, reply } => {

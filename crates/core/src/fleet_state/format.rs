@@ -12,11 +12,11 @@ use crate::ids::{MemberId, OriginId};
 
 /// The newest format of transactions and messages that this program understands.
 /// Format 1 is that of version 0.1.0.
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
 
 /// A node links with the previous release only in a fleet of this format. A fleet of an older one can
 /// run only this program, so the messages of this format are sent in every fleet.
-pub const OLDEST_LINKED_FORMAT: u32 = 5;
+pub const OLDEST_LINKED_FORMAT: u32 = 6;
 
 impl FleetState {
     /// The newest format that members may write; zero in an empty fleet state.
@@ -42,6 +42,11 @@ impl FleetState {
     /// Whether members may use what format 6 added.
     pub fn has_format_6(&self) -> bool {
         self.format() >= 6
+    }
+
+    /// Whether members may use what format 7 added.
+    pub fn has_format_7(&self) -> bool {
+        self.format() >= 7
     }
 
     /// Whether this program, running as `origin`, has yet to say that it understands a newer format.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::FleetState;
 use crate::control::Control;
-use crate::ids::{Address, HlcTimestamp, MemberId, Micros, SECOND};
+use crate::ids::{HlcTimestamp, MemberId, Micros, SECOND};
 use crate::txn::Txn;
 
 /// How long after its write a key that carries no time is sure not to run again.
@@ -207,14 +207,6 @@ impl FleetState {
         let renamed = self.since_6.renamed.keys().map(|(id, name)| (id, name));
         let all = present.chain(&self.decreed.former_names).chain(renamed);
         all.filter(move |(_, its)| *its == name).map(|(id, _)| *id)
-    }
-
-    /// Whether the node at this address is joining under a name that the fleet has never had.
-    pub fn is_first_of_its_name(&self, address: Address) -> bool {
-        let there = self.unretired().filter(|(_, it)| it.member_info.address == address);
-        there.max_by_key(|(_, it)| it.joined).is_some_and(|(id, member)| {
-            !self.has_history(id) && self.bearers(&member.member_info.name).all(|it| it == id)
-        })
     }
 
     /// A time after which no disk of this member has started, under its id or a successor's.

@@ -63,11 +63,11 @@ fn only_a_node_of_the_same_fleet_can_push() {
 
 #[test]
 fn a_summary_of_an_older_format_is_refused_and_a_node_never_sends_one() {
-    let answers_to = |own, format| {
+    let answers_to = |own, format, held: &[_]| {
         let mut engine = founder(own);
         while engine.poll().is_some() {}
-        let summary =
-            VersionVector { format, ..VersionVector::of(&FleetState::default(), Standing::Ready) };
+        let empty = VersionVector::of(&FleetState::default(), Standing::Ready);
+        let summary = VersionVector { format, held: held.to_vec(), ..empty };
         let ask = Some(Tag::new(OriginId(3), Purpose::Exchange));
         let message = Message::VersionVector { summary, ask, reply: None };
         let frame = Envelope { fleet: FleetId(1), member: MemberId(2), message }.encode();
@@ -83,12 +83,14 @@ fn a_summary_of_an_older_format_is_refused_and_a_node_never_sends_one() {
         answers.collect::<Vec<_>>()
     };
     for own in 1..=FORMAT {
-        for format in 1..5 {
-            assert_eq!(answers_to(own, format), [Err(TOO_OLD)]);
+        let held = &[(OriginId(3), 1)];
+        for format in 1..6 {
+            assert_eq!(answers_to(own, format, held), [Err(TOO_OLD)]);
         }
-        // Zero comes from an empty node of 0.5.0.
-        for format in [0, 5, 6] {
-            assert_eq!(answers_to(own, format), [Ok(own.max(5))]);
+        for format in 6..=FORMAT {
+            assert_eq!(answers_to(own, format, held), [Ok(own.max(6))]);
         }
+        // An empty node of 0.6.0.
+        assert_eq!(answers_to(own, 5, &[]), [Ok(own.max(6))]);
     }
 }

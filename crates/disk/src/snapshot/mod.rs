@@ -18,7 +18,7 @@ mod progress;
 mod receive;
 mod spare;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -40,7 +40,6 @@ pub(crate) use self::moment::Moment;
 pub use self::progress::CatchUp;
 use self::progress::Phases;
 use self::receive::{Received, Receiving};
-use crate::client::replies::listed;
 use crate::{Directory, Error, Run, stranded};
 
 /// How often progress is logged.
@@ -114,8 +113,6 @@ struct Snapshots<'scope, 'env> {
     installing: Option<ImageId>,
     /// What the last image that was accepted holds.
     offered: FleetState,
-    /// Those that the log has named as [refused](Self::refuses).
-    refused: HashSet<Address>,
     load: Load,
     epoch: Instant,
     phases: Phases,
@@ -140,7 +137,6 @@ pub fn run(context: &Context, inputs: Receiver<Input>) {
             is_joining: false,
             installing: None,
             offered: FleetState::default(),
-            refused: HashSet::new(),
             load: Load::new(),
             epoch,
             phases: Phases::new(),
@@ -194,7 +190,6 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
                 );
             }
             Input::Frame(from, frame) => match postcard::from_bytes(&frame) {
-                Ok(message) if self.refuses(from, &message, &frame) => {}
                 Ok(message) => {
                     self.transfer.on_message(
                         now,
@@ -220,22 +215,6 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
             Input::Merged(image, outcome) => self.on_merged(image, outcome),
             Input::Stop => {}
         }
-    }
-
-    /// See [`listed::would_mislead`].
-    fn refuses(&mut self, from: Address, message: &Message, frame: &[u8]) -> bool {
-        let committed = &self.context.run.shared.committed;
-        if !listed::would_mislead((from, message, frame), &committed.lock().fleet_state) {
-            return false;
-        }
-        if self.refused.insert(from) {
-            tracing::warn!(
-                "{from} runs 0.5.0, and gets no snapshot from this node unless it joins under a new \
-                 name: it could run a keyed write again. Start it with this release"
-            );
-        }
-        self.context.send(from, &Message::No);
-        true
     }
 
     fn on_state(&mut self, state: State) {

@@ -9,12 +9,13 @@ use tempfile::TempDir;
 use crate::host::{Host, member_info};
 use crate::writes::everything;
 
-const RELEASES: [&[u8]; 5] = [
+const RELEASES: [&[u8]; 6] = [
     include_bytes!("../fixtures/first-release.tar.zst"),
     include_bytes!("../fixtures/second-release.tar.zst"),
     include_bytes!("../fixtures/third-release.tar.zst"),
     include_bytes!("../fixtures/fourth-release.tar.zst"),
     include_bytes!("../fixtures/fifth-release.tar.zst"),
+    include_bytes!("../fixtures/sixth-release.tar.zst"),
 ];
 const ENDS: [&str; 3] = ["stopped", "killed", "cut"];
 const UNSENT: usize = 2500;

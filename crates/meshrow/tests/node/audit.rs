@@ -281,9 +281,9 @@ fn sound_nodes_refuse_nothing_beside_conflicts_large_writes_column_changes_and_c
 }
 
 #[test]
-#[ignore = "needs the previous release's program"]
-fn the_previous_release_is_never_helped_to_overwrite_a_row_and_refuses_it_once_upgraded() {
-    let previous = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
+#[ignore = "needs the program of 0.5.0"]
+fn a_wrong_row_from_before_the_audits_format_is_refused_once_the_fleet_is_upgraded() {
+    let previous = std::env::var_os("MESHROW_FIFTH").expect("MESHROW_FIFTH is not set");
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("meshrow");
     std::os::unix::fs::symlink(std::fs::canonicalize(previous).unwrap(), &program).unwrap();
@@ -291,16 +291,10 @@ fn the_previous_release_is_never_helped_to_overwrite_a_row_and_refuses_it_once_u
     fleet.n(0).write("INSERT INTO items VALUES (1, 1), (2, 2)").ok();
     eventually("all have format 5", || fleet.all().iter().all(|it| it.status()["format"] == 5));
     fleet.converge();
-    // It goes on with the earlier program, and with a wrong row that its own log refutes.
-    fleet.partition("n0").unwrap();
     damage(&fleet, &[0], WRONG);
+    fleet.stop("n0,n1,n2,n3").unwrap();
     std::fs::remove_file(&program).unwrap();
     std::os::unix::fs::symlink(crate::harness::BINARY, &program).unwrap();
-    damage(&fleet, &[1, 2, 3], "");
-    fleet.heal().unwrap();
-    assert_none_refuses(&fleet.all());
-    assert_eq!(fleet.n(0).rows(ALL), json!([[1, "wrong"], [2, 2]]));
-    assert_eq!(counter(&fleet.n(0), "rows_mended"), 0);
-    damage(&fleet, &[0], "");
+    fleet.start("n0,n1,n2,n3").unwrap();
     await_refusals(&fleet, &[0]);
 }

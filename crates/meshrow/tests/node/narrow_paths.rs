@@ -100,9 +100,8 @@ fn a_node_joins_and_rows_cross_where_a_path_carries_1280_bytes() {
 
 #[test]
 #[ignore = "needs root and an earlier release"]
-fn one_end_of_such_a_path_may_run_0_5_0() {
-    let old =
-        std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS names the program of 0.5.0");
+fn one_end_of_such_a_path_may_run_the_previous_release() {
+    let old = std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
     join_and_exchange_rows(IPV6, old.as_ref(), BINARY.as_ref());
 }
 

@@ -9,7 +9,7 @@ use meshrow_client::new_key;
 use serde_json::json;
 
 use crate::harness::{BINARY, Http, eventually};
-use crate::mixed::{Mixed, await_new_format, previous};
+use crate::mixed::{Mixed, PREVIOUS_FORMAT, await_new_format, previous};
 
 const STRICT: &str = "strict=true&timeout=90";
 
@@ -77,10 +77,10 @@ fn upgraded_voters_serve_after_a_power_cut_once_a_majority_and_one_more_are_back
 
 #[test]
 #[ignore = "needs the previous release's program"]
-fn a_booted_voter_serves_beside_a_bare_majority_that_runs_and_is_not_upgraded() {
+fn an_upgraded_voter_is_the_one_more_for_a_bare_majority_that_is_not_upgraded() {
     let (mixed, voters) = return_a_bare_majority(&previous());
-    voters[..4].iter().for_each(|it| mixed.nodes[*it].await_health());
-    boot(&mixed, voters[4], BINARY).await_health();
+    boot(&mixed, voters[4], BINARY);
+    voters[..5].iter().for_each(|it| mixed.nodes[*it].await_health());
 }
 
 /// The only peer in reach has missed the delete, and restarts with `binary`. The image must then
@@ -216,7 +216,7 @@ fn a_fleet_of_the_previous_release_is_upgraded_by_moving_each_node_in_turn() {
         moved
     });
     // Their originals may yet run the previous release somewhere.
-    assert_eq!(moved[0].http.status()["format"], 5);
+    assert_eq!(moved[0].http.status()["format"], PREVIOUS_FORMAT);
     for id in former {
         let path = format!("/v1/members/{}/retire", id.as_str().unwrap());
         eventually("it is retired", || moved[0].http.post(&path, "").status == 200);

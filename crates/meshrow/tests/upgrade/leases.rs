@@ -2,8 +2,9 @@
 
 use serde_json::json;
 
-use crate::harness::{BINARY, eventually};
-use crate::mixed::{Mixed, await_new_format};
+use crate::harness::{BINARY, Http, eventually};
+use crate::mixed::await_new_format;
+use crate::released::{Released, VOTERS};
 
 const TABLES: [&str; 2] = [
     "CREATE TABLE leased (lease TEXT PRIMARY KEY REFERENCES meshrow_leases ON DELETE CASCADE)",
@@ -11,14 +12,15 @@ const TABLES: [&str; 2] = [
 ];
 
 #[test]
-#[ignore = "needs the previous release's program"]
-fn a_fleet_gets_table_options_with_its_last_upgrade() {
-    let mixed = Mixed::up(3, 1);
-    let node = &mixed.nodes[0];
-    (0..2).for_each(|index| mixed.restart(index, BINARY));
+fn a_fleet_of_0_5_0_gets_table_options_with_its_last_upgrade() {
+    let released = Released::unpack("fleet-0.5.0");
+    let (fleet, nodes) = released.prepare(&[]);
+    released.launch(&fleet, VOTERS, BINARY);
+    nodes[..7].iter().for_each(Http::await_health);
+    let node = &nodes[0];
     TABLES.iter().for_each(|ddl| _ = node.migrate(ddl).refused(409, "conflict", "format 6"));
-    mixed.restart(2, BINARY);
-    await_new_format(&mixed.nodes);
+    fleet.start("n7").unwrap();
+    await_new_format(&nodes);
     TABLES.iter().for_each(|ddl| _ = node.migrate(ddl).ok());
     node.post("/v1/leases", json!({ "ttl": 2 })).ok();
     node.write("INSERT INTO bans VALUES ('2020-01-01')").ok();

@@ -1,7 +1,8 @@
 //! Upgrades from every release.
 //!
 //! A running fleet is upgraded from the previous release, whose `meshrow` program
-//! `MESHROW_PREVIOUS` must name. `.ci/run` builds it. Stopped fleets of all releases come from
+//! `MESHROW_PREVIOUS` must name. `.ci/run` builds it, and
+//! 0.5.0 for `MESHROW_FIFTH`. Stopped fleets of all releases come from
 //! `fixtures/`.
 
 mod boots;

@@ -9,7 +9,9 @@ use serde_json::json;
 
 use crate::harness::{BINARY, Http, StopOnDrop, eventually};
 use crate::load::{Expected, assert_holds, write_until};
-use crate::mixed::{Mixed, await_new_format, await_voters, await_warning, previous};
+use crate::mixed::{
+    Mixed, PREVIOUS_FORMAT, await_new_format, await_voters, await_warning, previous,
+};
 
 /// Creates a table with one row.
 fn add_table(node: &Http, name: &'static str) -> &'static str {
@@ -57,7 +59,7 @@ fn schema_changes_retirements_and_wipes_on_either_side_survive_the_upgrade() {
         tables.push(add_table(&nodes[3], "new_majority"));
         tables.push(add_table(&nodes[5], "old_minority"));
         assert_eq!(keyed(), first);
-        assert!(nodes[2..8].iter().all(|node| node.status()["format"] == 5));
+        assert!(nodes[2..8].iter().all(|node| node.status()["format"] == PREVIOUS_FORMAT));
 
         mixed.kill_and_upgrade(&[6, 5, 7]);
         nodes[..8].iter().for_each(Http::await_health);
@@ -122,7 +124,9 @@ fn the_last_nodes_of_the_previous_release_learn_that_they_have_left() {
         let left = Instant::now();
         stays.write("DELETE FROM items").ok();
         eventually("a seal follows", || stays.status()["markers"] == 0);
-        assert!(stays.status()["format"] == 5 || left.elapsed() > Duration::from_secs(20));
+        assert!(
+            stays.status()["format"] == PREVIOUS_FORMAT || left.elapsed() > Duration::from_secs(20)
+        );
         eventually("the format changes", || stays.status()["format"] == FORMAT);
     });
 }
@@ -155,7 +159,7 @@ fn a_retired_node_of_the_previous_release_stops_answering_once_it_meets_the_newe
     let log = fleet.node("n4").unwrap().log;
     let refusal = "cannot connect to it: this node has been retired";
     eventually("it is refused", || std::fs::read_to_string(&log).unwrap().contains(refusal));
-    assert_eq!(nodes[4].status()["format"], 5);
+    assert_eq!(nodes[4].status()["format"], PREVIOUS_FORMAT);
     mixed.kill_and_upgrade(&[4]);
     eventually("it joins once it is upgraded", || is_back(&nodes[4]));
 }

@@ -12,6 +12,9 @@ pub fn previous() -> PathBuf {
     std::env::var_os("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set").into()
 }
 
+/// The format of a fleet that the previous release has founded.
+pub const PREVIOUS_FORMAT: u32 = FORMAT - 1;
+
 pub fn point(link: &Path, program: &Path) {
     let _ = std::fs::remove_file(link);
     std::os::unix::fs::symlink(program.canonicalize().unwrap(), link).unwrap();
@@ -28,9 +31,13 @@ pub struct Mixed {
 impl Mixed {
     /// It runs the previous release. It has the table `items`, and all the voters that it can have.
     pub fn up(size: usize, regions: usize) -> Self {
+        Self::of_program(&previous(), size, regions)
+    }
+
+    pub fn of_program(release: &Path, size: usize, regions: usize) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let program = dir.path().join("meshrow");
-        point(&program, &previous());
+        point(&program, release);
         let options = Options::new(&program, dir.path().join("fleet")).size(size, regions);
         let fleet = Fleet::up(options).unwrap();
         let nodes: Vec<_> = fleet.nodes().unwrap().iter().map(|it| Http::new(&it.http)).collect();

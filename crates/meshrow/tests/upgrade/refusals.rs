@@ -1,6 +1,6 @@
 //! Nodes that must not link, and what they tell their operator.
 //!
-//! The previous release stays at format 4 while n7 of a fleet of 0.4.0 has not run it.
+//! The previous release stays at format 5 while n7 of a fleet of 0.5.0 has not run it.
 
 use std::fs;
 
@@ -10,12 +10,12 @@ use crate::harness::{BINARY, Http, eventually};
 use crate::mixed::{Mixed, await_new_format, await_warning, previous};
 use crate::released::{Released, VOTERS};
 
-const ADVICE: &str = "first run 0.5.0 on every node until status shows format 5";
+const ADVICE: &str = "first run 0.6.0 on every node until status shows format 6";
 
 #[test]
 #[ignore = "needs the previous release's program"]
-fn a_node_that_is_upgraded_before_format_5_says_so_and_can_go_back() {
-    let released = Released::unpack("fleet-0.4.0");
+fn a_node_that_is_upgraded_before_format_6_says_so_and_can_go_back() {
+    let released = Released::unpack("fleet-0.5.0");
     let (fleet, nodes) = released.prepare(&["--trust-disk"]);
     released.launch(&fleet, "n0,n1,n3,n4,n5,n6", previous());
     [0, 1, 3, 4, 5, 6].iter().for_each(|at| nodes[*at].await_health());
@@ -32,7 +32,7 @@ fn a_node_that_is_upgraded_before_format_5_says_so_and_can_go_back() {
     released.launch(&fleet, "n2,n7", previous());
     nodes.iter().for_each(Http::await_health);
     assert_eq!(nodes[0].rows_after(&token, theirs), json!([[3]]));
-    eventually("it has format 5", || nodes.iter().all(|node| node.status()["format"] == 5));
+    eventually("it has format 6", || nodes.iter().all(|node| node.status()["format"] == 6));
     for (at, node) in nodes.iter().enumerate() {
         let name = format!("n{at}");
         fleet.stop(&name).unwrap();
@@ -45,8 +45,8 @@ fn a_node_that_is_upgraded_before_format_5_says_so_and_can_go_back() {
 
 #[test]
 #[ignore = "needs the previous release's program"]
-fn an_empty_node_joins_no_fleet_of_the_previous_release_before_format_5() {
-    let released = Released::unpack("fleet-0.4.0");
+fn an_empty_node_joins_no_fleet_of_the_previous_release_before_format_6() {
+    let released = Released::unpack("fleet-0.5.0");
     fs::create_dir(released.path("n8")).unwrap();
     let (fleet, nodes) = released.prepare(&[]);
     released.launch(&fleet, VOTERS, previous());
@@ -57,7 +57,7 @@ fn an_empty_node_joins_no_fleet_of_the_previous_release_before_format_5() {
 
     released.launch(&fleet, "n7", previous());
     nodes[8].await_health();
-    assert_eq!(nodes[8].status()["format"], 5);
+    assert_eq!(nodes[8].status()["format"], 6);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::harness::{BINARY, CONVERGE_SECONDS, Http, StopOnDrop, eventually, numbers};
 use crate::load::{Expected, assert_holds, write_until};
-use crate::mixed::{Mixed, await_new_format, previous};
+use crate::mixed::{Mixed, PREVIOUS_FORMAT, await_new_format, previous};
 
 const NODES: usize = 7;
 
@@ -54,7 +54,10 @@ fn a_fleet_of_the_previous_release_stays_one_fleet_throughout_its_upgrade() {
                 mixed.kill_and_upgrade(&[index])
             }
             last_restart = Instant::now();
-            assert!(done + 1 == NODES || nodes.iter().all(|node| node.status()["format"] == 5));
+            assert!(
+                done + 1 == NODES
+                    || nodes.iter().all(|node| node.status()["format"] == PREVIOUS_FORMAT)
+            );
             share_a_new_table(nodes, index);
             std::thread::sleep(Duration::from_secs(3));
         }

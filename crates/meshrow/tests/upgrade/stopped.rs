@@ -112,7 +112,7 @@ macro_rules! for_each_release {
     )*};
 }
 
-for_each_release!(first: 1, second: 2, third: 3, fourth: 4, fifth: 5);
+for_each_release!(first: 1, second: 2, third: 3, fourth: 4, fifth: 5, sixth: 6);
 
 #[test]
 fn a_fleet_reaches_the_new_format_once_its_lost_member_is_retired() {

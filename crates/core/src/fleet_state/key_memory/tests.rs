@@ -120,14 +120,3 @@ fn the_fleet_knows_that_a_disk_has_restarted_even_once_it_has_forgotten_the_memb
     assert_known(&state);
     assert!(state.last_start_of(MemberId(1)) < NOW);
 }
-
-#[test]
-fn a_joiner_is_the_first_of_its_name_only_once_it_is_admitted_under_a_new_one() {
-    let (mut state, _) = fleet();
-    let is_first =
-        |state: &FleetState| ["b", "c"].map(|it| state.is_first_of_its_name(info(it).address));
-    assert_eq!(is_first(&state), [false, false]);
-    start_of(&mut state, MemberId(3), "b", NOW);
-    start_of(&mut state, MemberId(4), "c", NOW);
-    assert_eq!(is_first(&state), [false, true]);
-}

@@ -1,14 +1,11 @@
-//! What a node owes to peers that run 0.5.0, until the fleet has format 6.
+//! The list of the whole fleet's latest keys that files and snapshots have before format 6.
 //!
-//! That release keeps a list of the whole fleet's latest keys, and takes it from each snapshot. It is
-//! told that the list may lack any key, so that a disk which was rolled back refuses those that it does
-//! not know. A new disk ignores that, so it gets no snapshot.
+//! It is no longer kept up, so it is marked as one that may lack any key.
 
 use std::io::{self, Read, Write};
 
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{Address, Micros};
-use meshrow_core::transfer::Message;
+use meshrow_core::ids::Micros;
 use meshrow_store::Database;
 
 use crate::Error;
@@ -33,19 +30,6 @@ pub fn retire(db: &mut Database, fleet_state: &FleetState) -> Result<(), Error> 
         }
     }
     Ok(())
-}
-
-/// Whether a `message`, which came as `frame`, may be from a node that runs 0.5.0 on a new disk, and asks for
-/// the snapshot from which it would learn the keys that have run under its name.
-pub fn would_mislead(
-    (from, message, frame): (Address, &Message, &[u8]),
-    fleet_state: &FleetState,
-) -> bool {
-    // That release's frame ends before the last field.
-    let is_of_release = || postcard::to_stdvec(message).is_ok_and(|it| it.len() > frame.len());
-    matches!(message, Message::Ask(ask) if ask.held.is_none())
-        && is_of_release()
-        && !fleet_state.is_first_of_its_name(from)
 }
 
 /// An image's list of no keys: their count, the gap, and no older keys after their length.

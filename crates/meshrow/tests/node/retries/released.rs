@@ -6,9 +6,8 @@ use std::path::{Path, PathBuf};
 
 use meshrow_client::new_key;
 
-use super::{ADD, STRICT, assert_unjudged};
-use crate::damage::write_until_both_logs_are_cut;
-use crate::harness::{BINARY, TestFleet, eventually};
+use super::ADD;
+use crate::harness::{BINARY, TestFleet};
 
 fn previous() -> PathBuf {
     fs::canonicalize(std::env::var("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set"))
@@ -43,32 +42,4 @@ fn an_upgraded_node_takes_new_keys_at_once_though_a_member_is_away() {
         }
         assert_eq!(node.write_keyed("old", "", ADD).token(), first[index]);
     }
-}
-
-#[test]
-#[ignore = "needs the previous release's program"]
-fn the_previous_release_gets_no_snapshot_for_a_new_disk_on_which_it_would_run_a_key_again() {
-    let temp = tempfile::tempdir().unwrap();
-    let program = temp.path().join("meshrow");
-    let fleet = fleet_of_previous(&program, 3);
-    install(&program, BINARY);
-    for name in ["n0", "n1"] {
-        fleet.stop(name).and_then(|_| fleet.start(name)).unwrap();
-    }
-    fleet.n(2).write_keyed("own", STRICT, ADD).ok();
-    write_until_both_logs_are_cut(&fleet, [0, 1]);
-    install(&program, previous());
-    fleet.wipe("n2").unwrap();
-    let has_refused = |name| {
-        let log = fs::read_to_string(fleet.node(name).unwrap().log).unwrap();
-        log.contains("Start it with this release")
-    };
-    eventually("both donors say why they refuse", || {
-        assert_ne!(fleet.n(2).write_keyed("own", "", ADD).status, 200);
-        ["n0", "n1"].into_iter().all(has_refused)
-    });
-    install(&program, BINARY);
-    fleet.kill("n2").and_then(|_| fleet.start("n2")).unwrap();
-    fleet.n(2).await_health();
-    assert_unjudged(&fleet.n(2), "own");
 }

@@ -1,17 +1,18 @@
-//! What the previous release did with keys and stranded writes still counts after the upgrade.
+//! What 0.5.0 did with keys and stranded writes still counts after the upgrade.
 
 use std::fs;
 use std::os::unix::fs::symlink;
 
 use meshrow_client::new_key;
+use meshrow_core::fleet_state::FORMAT;
 
 use super::{INSERT, strand};
 use crate::harness::{BINARY, TestFleet, eventually};
 
 #[test]
-#[ignore = "needs the previous release's program"]
-fn a_write_that_the_previous_release_replayed_is_not_replayed_again() {
-    let previous = std::env::var("MESHROW_PREVIOUS").expect("MESHROW_PREVIOUS is not set");
+#[ignore = "needs the program of 0.5.0"]
+fn a_write_that_0_5_0_replayed_is_not_replayed_again() {
+    let previous = std::env::var("MESHROW_FIFTH").expect("MESHROW_FIFTH is not set");
     let temp = tempfile::tempdir().unwrap();
     let program = temp.path().join("meshrow");
     symlink(fs::canonicalize(previous).unwrap(), &program).unwrap();
@@ -28,19 +29,20 @@ fn a_write_that_the_previous_release_replayed_is_not_replayed_again() {
     assert_eq!(mate.post("/v1/stranded/replay", "").ok()["transactions"], 2);
     mate.write("DELETE FROM items WHERE id > 0").ok();
 
+    fleet.stop("n0,n1,n2,n3,n4").unwrap();
     fs::remove_file(&program).and_then(|()| symlink(BINARY, &program)).unwrap();
-    for name in ["n3", "n0", "n1", "n2", "n4"] {
-        fleet.stop(name).and_then(|_| fleet.start(name)).unwrap();
-        if name == "n3" {
-            for verb in ["replay?force=true", "discard"] {
-                author
-                    .post(&format!("/v1/stranded/{verb}"), "")
-                    .refused(409, "conflict", "upgrade");
-            }
-        }
-        assert_eq!(keys.each_ref().map(|key| peer.write_keyed(key, "", add).token()), tokens);
+    // The last member holds the format back.
+    fleet.start("n0,n1,n2,n3").unwrap();
+    for verb in ["replay?force=true", "discard"] {
+        author.post(&format!("/v1/stranded/{verb}"), "").refused(409, "conflict", "upgrade");
     }
-    eventually("the upgrade is complete", || author.status()["format"] == 6);
+    let assert_replies_are_kept = || {
+        assert_eq!(keys.each_ref().map(|key| peer.write_keyed(key, "", add).token()), tokens);
+    };
+    assert_replies_are_kept();
+    fleet.start("n4").unwrap();
+    eventually("the upgrade is complete", || author.status()["format"] == FORMAT);
+    assert_replies_are_kept();
     assert_eq!(author.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 0);
     author.write_keyed("key", "", INSERT).ok();
     mate.write_keyed("own", "", own).ok();

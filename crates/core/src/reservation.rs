@@ -87,11 +87,42 @@ impl Basis {
     ) -> bool {
         let last =
             fleet_state.origins().get(&origin).map(|it| HlcTimestamp { time: it.time, origin });
-        let decrees = [fleet_state.decree_stamp(), fleet_state.schema_stamp()];
         last == Some(marker_of(reserved))
             && fleet_state.clock() <= reserved.time
-            // The transaction depends on these, so even a tie will not do.
-            && self.writes.iter().chain(&decrees).all(|it| it.time < reserved.time)
+            // The transaction may depend on anything that the node holds, so even a tie will not do.
+            && fleet_state.origins().values().all(|it| it.time < reserved.time)
+            && self.writes.iter().all(|it| it.time < reserved.time)
             && *self == Self::of(fleet_state)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::author::Author;
+    use crate::bundle::{Bundle, Handover, Run};
+    use crate::control::{Decree, MemberInfo};
+    use crate::ids::FleetId;
+
+    #[test]
+    fn nothing_is_committed_under_a_reserved_stamp_whose_time_an_empty_bundle_has() {
+        let (leader, mut held) =
+            (Run { member: MemberId(1), origin: OriginId(1) }, FleetState::default());
+        let (mut author, (name, region, http)) = (Author::new(leader.origin), Default::default());
+        let info = MemberInfo { name, region, address: ([127, 0, 0, 1], 1).into(), http };
+        held.apply(&author.clone().found(1, FleetId(1), leader.member, info));
+        let (closes, end, tail, is_census) = Default::default();
+        let handover = Handover { closes, end, tail, is_census, leader, acceptors: vec![leader] };
+        let term = Control::Decree { number: 1, decree: Decree::Term(handover.into()) };
+        held.apply(&author.control(&held, 0, term).unwrap());
+
+        let marker = author.control(&held, 0, Control::Reservation).unwrap();
+        held.apply(&marker);
+        let (reserved, basis) = (latest_stamp(&marker), Basis::of(&held));
+        assert!(basis.allows(&held, leader.origin, reserved));
+        let stamp = HlcTimestamp { origin: held.term().unwrap().id, ..reserved };
+        let (sealed, deps, rows) = Default::default();
+        held.apply(&Txn::of_bundle(&Bundle { stamp, slot: 1, sealed, deps, rows }));
+        assert!(!basis.allows(&held, leader.origin, reserved));
     }
 }

@@ -38,6 +38,8 @@ pub const FRAGMENT_BYTES: usize = 64 << 10;
 const MAX_FINELY_CUT_BYTES: usize = 256 << 10;
 const FINE_FRAGMENT_BYTES: usize = 4700;
 const USUAL_HEAD_BYTES: usize = 48;
+/// Half the range is far beyond any clock, and leaves the logical clock room to count.
+const MAX_TIME: Micros = Micros::MAX / 2;
 
 /// Bytes that are not a transaction or a fragment of one.
 #[derive(Debug, thiserror::Error)]
@@ -102,12 +104,17 @@ impl Txn {
     }
 
     pub fn of_bundle(bundle: &Bundle) -> Self {
-        let Bundle { stamp, slot, sealed, deps, rows } = bundle.clone();
+        let Bundle { stamp, slot, sealed, mut deps, rows } = bundle.clone();
+        make_older(&mut deps, stamp.time);
         let id = TxnId { origin: stamp.origin, version: slot };
         Self::build(id, stamp.time, deps, Kind::Bundle { sealed }, rows)
     }
 
+    /// Panics if the result could not be decoded. That stops the node before it logs or confirms it.
     fn build(id: TxnId, time: Micros, deps: Vec<HlcTimestamp>, kind: Kind, rows: Bytes) -> Self {
+        if let Err(error) = validate(id, time, &deps, &kind, &rows) {
+            panic!("{id:?} was not written, since it would be a {error}");
+        }
         let ages = deps.iter().map(|dep| HlcTimestamp { time: time - dep.time, ..*dep }).collect();
         let head = Head { id, time, deps: ages, kind };
         let encoded = postcard::to_extend(&head, Vec::with_capacity(USUAL_HEAD_BYTES));
@@ -117,22 +124,13 @@ impl Txn {
 
     /// Reads a transaction, sharing `bytes`. The row effects are not looked at.
     pub fn decode(mut bytes: Bytes) -> Result<Self, DecodeError> {
-        let (mut head, rest) = postcard::take_from_bytes::<Head>(&bytes)?;
-        // Half the range is far beyond any clock, and leaves the logical clock room to count.
-        if head.id.version == 0 || head.time > Micros::MAX / 2 {
-            return Err(DecodeError::Invalid("version or time out of range"));
+        let (Head { id, time, mut deps, kind }, rest) = postcard::take_from_bytes(&bytes)?;
+        deps.iter_mut().for_each(|dep| dep.time = time.wrapping_sub(dep.time));
+        if matches!(kind, Kind::Undo(_) | Kind::Bundle { .. }) {
+            make_older(&mut deps, time);
         }
-        if matches!(head.kind, Kind::Control(_)) && !rest.is_empty() {
-            return Err(DecodeError::Invalid("row effects in a control transaction"));
-        }
-        for dep in &mut head.deps {
-            if !(1..=head.time).contains(&dep.time) {
-                return Err(DecodeError::Invalid("a dependency is not older"));
-            }
-            dep.time = head.time - dep.time;
-        }
+        validate(id, time, &deps, &kind, rest)?;
         let rows = bytes.split_off(bytes.len() - rest.len());
-        let Head { id, time, deps, kind } = head;
         let kind = match kind {
             Kind::Control(control) => Kind::Control(Box::new(control.upgraded())),
             kind => kind,
@@ -251,6 +249,34 @@ impl Txn {
     }
 }
 
+/// What holds of every transaction, whether it is being built or read.
+fn validate(
+    id: TxnId,
+    time: Micros,
+    deps: &[HlcTimestamp],
+    kind: &Kind,
+    rows: &[u8],
+) -> Result<(), DecodeError> {
+    let fault = if id.version == 0 || time > MAX_TIME {
+        "version or time out of range"
+    } else if matches!(kind, Kind::Control(_)) && !rows.is_empty() {
+        "row effects in a control transaction"
+    } else if deps.iter().any(|dep| dep.time >= time) {
+        "a dependency is not older"
+    } else {
+        return Ok(());
+    };
+    Err(DecodeError::Invalid(fault))
+}
+
+/// An undo or a bundle of 0.6.0 may have a dependency that is not older than itself. That then
+/// stands for all that its origin wrote before `time`.
+fn make_older(deps: &mut [HlcTimestamp], time: Micros) {
+    for dep in deps.iter_mut().filter(|dep| (time..=MAX_TIME).contains(&dep.time)) {
+        dep.time = time.saturating_sub(1);
+    }
+}
+
 fn fragment_bytes(total: usize) -> usize {
     let is_fine = (FRAGMENT_BYTES + 1..=MAX_FINELY_CUT_BYTES).contains(&total);
     if is_fine { FINE_FRAGMENT_BYTES } else { FRAGMENT_BYTES }
@@ -361,6 +387,39 @@ mod tests {
             }
             assert_eq!(Txn::decode(joined.into()).unwrap(), txn);
         }
+    }
+
+    #[test]
+    fn whatever_can_be_built_can_be_read() {
+        let edges = [0, 1, 99, 100, 101, MAX_TIME, MAX_TIME + 1, Micros::MAX];
+        for (time, dep) in edges.iter().flat_map(|time| edges.map(|dep| (*time, dep))) {
+            for version in [0, 1] {
+                let id = TxnId { origin: OriginId(7), version };
+                let deps = vec![HlcTimestamp { time: dep, origin: OriginId(8) }];
+                let built = std::panic::catch_unwind(|| Txn::of_rows(id, time, deps, "a".into()));
+                assert_eq!(built.is_ok(), version == 1 && dep < time && time <= MAX_TIME);
+                if let Ok(txn) = built {
+                    assert_eq!(Txn::decode(txn.encoded().concat().into()).unwrap(), txn);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn an_undo_or_a_bundle_of_0_6_0_is_read_though_a_dependency_is_not_older() {
+        let (id, origin) = (txn_of(0).id(), OriginId(8));
+        let undo = Undo { target: HlcTimestamp::default(), stands: false, is_exact: true };
+        let read = |kind, age| {
+            let head = Head { id, time: 100, deps: vec![HlcTimestamp { time: age, origin }], kind };
+            Txn::decode(postcard::to_stdvec(&head).unwrap().into()).ok().map(|it| it.deps[0].time)
+        };
+        assert_eq!(read(Kind::Undo(undo.into()), 0), Some(99));
+        assert_eq!(read(Kind::Bundle { sealed: 0 }, 5u64.wrapping_neg()), Some(99));
+        assert_eq!([read(Kind::Undo(undo.into()), 101), read(Kind::Rows, 0)], [None, None]);
+
+        let (stamp, deps) = (txn_of(0).stamp(), vec![HlcTimestamp { time: 105, origin }]);
+        let saved = Txn::of_bundle(&Bundle { stamp, slot: 1, sealed: 0, deps, rows: "a".into() });
+        assert_eq!(Txn::decode(saved.encoded().concat().into()).unwrap(), saved);
     }
 
     #[test]

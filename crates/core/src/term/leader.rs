@@ -171,6 +171,8 @@ impl Leader {
         }
         let results = batch.iter().zip(results).map(|(it, result)| (it.from, it.attempt, result));
         self.desk.reply(cx, self.slot, results);
+        // What is not older was not held. It counted as met because a seal has left it out.
+        deps.retain(|dep| dep.time < stamp.time);
         let deps = self.declare(deps);
         let bundle = Arc::new(Bundle { stamp, slot: self.slot, sealed, deps, rows });
         let is_waiting =

@@ -10,6 +10,7 @@ use crate::control::Control;
 use crate::fleet_state::FleetState;
 use crate::ids::{HlcTimestamp, TxnId};
 use crate::reservation::latest_stamp;
+use crate::txn::Txn;
 
 /// How long the node's writes wait for the members' answers.
 pub const ANSWER_TIME: Duration = Duration::from_millis(800);
@@ -31,7 +32,12 @@ impl Reserving {
 
     /// Gives the job back, unless it must wait. One that may go on depends only on others that may.
     pub fn admit(&mut self, job: Replication) -> Option<Replication> {
-        if matches!(&job, Replication::Apply(txn) if Some(latest_stamp(txn)) < self.stamp) {
+        let is_needed = |txn: &Txn| {
+            // One of the very same time spoils the reservation, and must come first only if it has rows.
+            let is_tied = self.stamp.is_some_and(|it| it.time == txn.stamp().time);
+            Some(latest_stamp(txn)) < self.stamp && (!is_tied || txn.has_rows())
+        };
+        if matches!(&job, Replication::Apply(txn) if is_needed(txn)) {
             return Some(job);
         }
         self.deferred.push(job);

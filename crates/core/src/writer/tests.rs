@@ -4,7 +4,8 @@ use std::time::Duration;
 use super::clients::{LONGEST_WAIT, MAX_OVERDUE};
 use super::schedule::{MAX_WRITE_BYTES, MAX_WRITES};
 use super::{Backlog, Job, Replication, Schedule, Write};
-use crate::ids::{OriginId, TxnId};
+use crate::bundle::Bundle;
+use crate::ids::{HlcTimestamp, OriginId, TxnId};
 use crate::txn::Txn;
 
 const MS: Duration = Duration::from_millis(1);
@@ -264,5 +265,19 @@ fn peers_that_stay_slower_than_they_were_keep_a_short_queue() {
         }
         let within = |from: usize, millis| longest[from..].iter().all(|it| *it <= millis);
         assert!(within(5, 500) && within(10, 150), "{round_trip:?}: {longest:?}");
+    }
+}
+
+#[test]
+fn a_bundle_of_the_reserved_time_waits_unless_it_has_rows() {
+    for (rows, jobs) in [("", 0), ("claim", 1)] {
+        let mut node = Node::default();
+        assert!(node.schedule.reserve(node.now));
+        node.step();
+        node.schedule.on_marker(HlcTimestamp { time: 9, origin: OriginId(2) });
+        let stamp = HlcTimestamp { time: 9, origin: OriginId(1) };
+        let bundle = Bundle { stamp, slot: 1, sealed: 0, deps: Vec::new(), rows: rows.into() };
+        node.schedule.push_replication(Replication::Apply(Txn::of_bundle(&bundle)));
+        assert_eq!(node.schedule.jobs(), jobs);
     }
 }

@@ -3,7 +3,7 @@
 //! The feed reads the log just as a peer's pull does, so it costs nothing without a consumer. A
 //! cursor names transactions, not log positions, so it works on any node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -12,7 +12,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use meshrow_core::control::Control;
 use meshrow_core::engine::Want;
-use meshrow_core::fleet_state::FleetState;
+use meshrow_core::fleet_state::{FleetState, OriginKind};
 use meshrow_core::ids::{FleetId, HlcTimestamp, Micros, OriginId};
 use meshrow_core::txn::Txn;
 use meshrow_model::{ApiError, Code};
@@ -33,6 +33,9 @@ pub struct Cursor {
     /// Each of those origins had begun by then. It follows the rest, since cursors of 0.4.0 lack it.
     #[serde(skip)]
     begun_by: Option<Micros>,
+    /// Those of which it covers one transaction, and that a bundle. Cursors of 0.6.0 end before this.
+    #[serde(skip)]
+    lone_bundles: BTreeSet<OriginId>,
 }
 
 /// Why a node cannot go on from a cursor.
@@ -90,10 +93,14 @@ impl Cursor {
         let (fleet, floor) = (fleet_state.fleet(), fleet_state.prune_point());
         let named =
             fleet_state.write_times().filter(|it| it.1 > floor || !fleet_state.is_closed(it.0));
-        let versions = named.map(|(origin, _)| (origin, fleet_state.version(origin))).collect();
+        let versions = BTreeMap::from_iter(named.map(|(id, _)| (id, fleet_state.version(id))));
+        let is_term = |id: &OriginId| fleet_state.kind_of(*id) == OriginKind::Term;
+        let lone = versions.iter().filter(|it| *it.1 == 1).map(|it| *it.0);
+        let (lone_bundles, schema_number) =
+            (lone.filter(is_term).collect(), fleet_state.schema_number());
         let begun_by =
             Some(fleet_state.origins().iter().map(|it| it.1.started).fold(floor, Ord::max));
-        Self { fleet, floor, schema_number: fleet_state.schema_number(), versions, begun_by }
+        Self { fleet, floor, schema_number, versions, begun_by, lone_bundles }
     }
 
     /// Gives a cursor of 0.4.0 the time that it lacks. No node of that release runs beside this one,
@@ -103,10 +110,13 @@ impl Cursor {
         self.begun_by.get_or_insert(started);
     }
 
-    /// Whether it covers writes of a run that this node has never heard of. Until the fleet has
+    /// Whether it covers writes of a run or a term that this node has never heard of. Until the fleet has
     /// sealed that time, nobody can say whether they are on their way or lost.
     pub fn names_unknown_run(&self, fleet_state: &FleetState) -> bool {
-        self.versions.iter().any(|(&id, &version)| version > 1 && fleet_state.version(id) == 0)
+        let has_writes = |id, version| version > 1 || self.lone_bundles.contains(id);
+        self.versions
+            .iter()
+            .any(|(id, &last)| has_writes(id, last) && fleet_state.version(*id) == 0)
     }
 
     /// The number of the decree that made the last schema which it has passed.
@@ -141,9 +151,12 @@ impl Cursor {
         let closed = closed.filter(|it| fleet_state.is_closed(it.0));
         let closed = closed.map(|(id, time)| (id, fleet_state.version(id), time, true));
         for (origin, until, time, is_closed) in open.chain(closed) {
-            // An origin's first transaction has no rows, and a migration's rows come with its decree.
-            let unnamed = if time <= self.floor { until } else { 1 };
-            let after = self.versions.get(&origin).copied().unwrap_or(unnamed);
+            let unnamed = || match fleet_state.kind_of(origin) {
+                _ if time <= self.floor => until,
+                OriginKind::Member => 1,
+                OriginKind::Term | OriginKind::Unknown => 0,
+            };
+            let after = self.versions.get(&origin).copied().unwrap_or_else(unnamed);
             if is_closed && after > until {
                 return Err(Gap::Stranded);
             }
@@ -171,6 +184,9 @@ impl Cursor {
         if self.versions.insert(id.origin, id.version).is_none() {
             self.begun_by = self.begun_by.map(|time| time.max(txn.stamp().time));
         }
+        if txn.sealed_by_bundle().is_some() {
+            self.lone_bundles.insert(id.origin);
+        }
         let mut step = Step {
             schema: None,
             stamp: txn.stamp(),
@@ -194,13 +210,14 @@ impl Cursor {
     pub fn reach(&mut self, goal: &Goal) {
         self.floor = self.floor.max(goal.floor);
         goal.ended.iter().for_each(|origin| _ = self.versions.remove(origin));
+        self.lone_bundles.retain(|origin| self.versions.get(origin) == Some(&1));
     }
 }
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes =
-            postcard::to_stdvec(&(self, self.begun_by)).expect("a cursor always encodes");
+        let parts = (self, self.begun_by, &self.lone_bundles);
+        let mut bytes = postcard::to_stdvec(&parts).expect("a cursor always encodes");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         write!(f, "{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -214,8 +231,10 @@ impl FromStr for Cursor {
             let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.trim().strip_prefix(PREFIX)?).ok()?;
             let (body, sum) = bytes.split_last_chunk()?;
             let (cursor, rest) = postcard::take_from_bytes(body).ok()?;
-            let begun_by = postcard::from_bytes(rest).unwrap_or_default();
-            (crc32fast::hash(body).to_le_bytes() == *sum).then_some(Self { begun_by, ..cursor })
+            let (begun_by, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+            let lone_bundles = postcard::from_bytes(rest).unwrap_or_default();
+            let is_whole = crc32fast::hash(body).to_le_bytes() == *sum;
+            is_whole.then_some(Self { begun_by, lone_bundles, ..cursor })
         };
         let error = "`from` is not a cursor of the change feed: pass the `from` of a `resume` or `gap` \
                      line as it is, and not a transaction's token";

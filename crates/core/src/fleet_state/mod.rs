@@ -55,7 +55,7 @@ pub use self::released::ReleasedFleetState;
 pub use self::retirement::STRICT_COPIES;
 pub use self::seats::{MAX_VOTERS, majority};
 pub use self::succession::Hindrance;
-pub use self::terms::TERMS;
+pub use self::terms::{OriginKind, TERMS};
 use crate::control::{Control, Decree, MemberInfo, MigrationKey, Report, Span};
 use crate::ids::{Address, FleetId, HlcTimestamp, MemberId, Micros, OriginId, TxnId};
 use crate::sorted_map::SortedMap;

@@ -30,7 +30,32 @@ pub(super) struct Terms {
     cut: Option<(OriginId, u64)>,
 }
 
+/// Whose transactions an origin has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OriginKind {
+    /// A member's run, whose first transaction has no rows. Or a migration, whose rows come with its decree.
+    Member,
+    /// Any of its bundles may have rows.
+    Term,
+    /// It may be a term that is no longer remembered, or not yet.
+    Unknown,
+}
+
 impl FleetState {
+    pub fn kind_of(&self, origin: OriginId) -> OriginKind {
+        if let Some(open) = self.origins.get(&origin) {
+            return if open.member == TERMS { OriginKind::Term } else { OriginKind::Member };
+        }
+        let (ends, time_of) = (&self.terms().ends, |id| self.end_of(id).map(|it| it.time));
+        // Times rise from term to term.
+        let is_later = |time| ends.iter().find_map(|it| time_of(it.0)).is_some_and(|it| it < time);
+        match time_of(origin) {
+            _ if self.end_of_term(origin).is_some() => OriginKind::Term,
+            Some(time) if ends.len() < ENDS || is_later(time) => OriginKind::Member,
+            _ => OriginKind::Unknown,
+        }
+    }
+
     fn terms(&self) -> &Terms {
         &self.decreed.since_6.terms
     }

@@ -1,11 +1,12 @@
 //! History and undo beside linearizable tables.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use serde_json::json;
 
 use super::undo::time_of;
-use super::{each, force, history, repeat, stamp, undo};
+use super::{cursor_of, each, feed_lines, force, history, repeat, stamp, undo};
 use crate::grants::{As, node_with_tokens};
 use crate::harness::{Http, StopOnDrop, TestFleet, eventually, numbers};
 use crate::linearizable::{BUMP, decided, fleet, leader, with_hosts};
@@ -101,4 +102,43 @@ fn a_bundle_names_the_tokens_that_wrote_in_it() {
     let found = ops.get("/v1/history?table=names&client=ops&limit=1").ok();
     assert_eq!(each(&found["transactions"], "client"), json!(["ops"]));
     assert_eq!(each(&found["transactions"], "undoable"), json!([false]));
+}
+
+/// Claims wait for each new leader, so its first bundle has rows.
+#[test]
+fn the_feed_adds_up_to_the_tables_through_changes_of_leader() {
+    let (fleet, stop) = (with_hosts(TestFleet::up(3, 3)), AtomicBool::new(false));
+    let (cursor, next) = (cursor_of(&fleet.n(0)), AtomicU64::new(0));
+    let claim = |node: &Http, name: &str| {
+        decided(node, name, &format!("INSERT INTO hosts (name, app) VALUES ('{name}', '')")).ok()
+    };
+    for term in 0..4 {
+        let old = leader(&fleet);
+        let others = [1, 2].map(|step| fleet.n((old + step) % 3));
+        stop.store(false, Relaxed);
+        std::thread::scope(|scope| {
+            let _stopper = StopOnDrop(&stop);
+            for node in others.iter().cycle().take(8) {
+                scope.spawn(|| {
+                    while !stop.load(Relaxed) {
+                        claim(node, &next.fetch_add(1, Relaxed).to_string());
+                    }
+                });
+            }
+            fleet.kill(&format!("n{old}")).unwrap();
+            claim(&others[0], &format!("term {term}"));
+        });
+        fleet.start(&format!("n{old}")).unwrap();
+        fleet.all().iter().for_each(Http::await_health);
+    }
+    claim(&fleet.n(0), "last");
+    fleet.converge();
+    for node in fleet.all() {
+        let names = feed_lines(&node, &format!("table=hosts&from={cursor}"))
+            .inspect(|line| assert!(line.get("gap").is_none(), "{line}"))
+            .filter_map(|line| Some(line["row"]["key"]["name"].as_str()?.to_owned()));
+        let fed = BTreeSet::from_iter(names.take_while(|it| it != "last"));
+        let held = node.rows("SELECT name FROM hosts WHERE name <> 'last' ORDER BY 1");
+        assert_eq!(json!(Vec::from_iter(fed.iter().map(|it| [it]))), held);
+    }
 }

@@ -7,6 +7,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{HlcTimestamp, MemberId, Micros, OriginId};
+use crate::lane::{FRAME_BYTES, FRAME_SLACK, WIDE_FRAME_BYTES};
+
+/// The leader makes no further bundle, and an acceptor takes none, with this much outstanding.
+pub const WINDOW_BYTES: usize = 2 << 20;
+/// The most that a bundle's rows may take. A full window and one more bundle go in one frame when a term is closed.
+pub const MAX_BUNDLE_BYTES: usize = FRAME_BYTES - FRAME_SLACK - WINDOW_BYTES;
+
+// In 0.6.0 a bundle could fill a frame by itself, and still be committed.
+const _: () = assert!(WINDOW_BYTES + FRAME_BYTES + FRAME_SLACK <= WIDE_FRAME_BYTES);
 
 /// One member's process, from a start to a stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,6 +55,11 @@ impl Bundle {
     pub fn size(&self) -> usize {
         size_of::<Self>() + size_of_val(&self.deps[..]) + self.rows.len()
     }
+
+    /// A leader of 0.6.0 could save one that no frame has room for. No other node has such a bundle.
+    pub fn can_be_sent(&self) -> bool {
+        self.rows.len() <= FRAME_BYTES
+    }
 }
 
 /// The decree that ends one term and begins the next.
@@ -65,4 +79,17 @@ pub struct Handover {
     pub leader: Run,
     /// Empty if no term follows.
     pub acceptors: Vec<Run>,
+}
+
+impl Handover {
+    /// How much its tail takes.
+    pub fn size(&self) -> usize {
+        self.tail.iter().map(|it| it.size()).sum()
+    }
+
+    /// A voter of 0.6.0 could accept a proposal of its own that no release sends. No other voter has that.
+    pub fn can_be_sent(&self) -> bool {
+        let rows = self.tail.iter().map(|it| it.rows.len()).sum::<usize>();
+        rows <= WIDE_FRAME_BYTES && self.tail.iter().all(|it| it.can_be_sent())
+    }
 }

@@ -8,7 +8,8 @@ use tokio::sync::{Semaphore, mpsc};
 use crate::{Address, Lane, MAX_FRAME, far, outbox::FRAME_OVERHEAD};
 
 /// Bytes of one lane that may wait for the caller.
-pub(crate) const LANE_LIMIT: usize = 2 * MAX_FRAME;
+pub(crate) const LANE_LIMIT: usize = 16 << 20;
+const _: () = assert!(LANE_LIMIT >= MAX_FRAME + FRAME_OVERHEAD);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {

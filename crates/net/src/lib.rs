@@ -66,8 +66,8 @@ use crate::{
     trust::Trust,
 };
 
-/// The largest frame, in bytes.
-pub const MAX_FRAME: usize = 8 << 20;
+/// The largest frame, in bytes. Releases up to 0.6.0 take only 8 MiB.
+pub const MAX_FRAME: usize = 12 << 20;
 /// The largest IP packet that peers send: the least that IPv6 lets a link carry. A path that drops
 /// larger ones in silence is common, and TCP alone never recovers from it.
 const LEAST_MTU: usize = 1280;

@@ -16,7 +16,8 @@ use crate::{
 /// What a queued frame costs besides its bytes, so that empty frames are bounded too.
 pub(crate) const FRAME_OVERHEAD: usize = 64;
 /// The most that one peer's lane may hold.
-const ROUTE_LIMIT: usize = 2 * (MAX_FRAME + FRAME_OVERHEAD);
+const ROUTE_LIMIT: usize = (16 << 20) + 2 * FRAME_OVERHEAD;
+const _: () = assert!(ROUTE_LIMIT >= MAX_FRAME + FRAME_OVERHEAD);
 /// The most that one lane may hold over all peers.
 const LANE_LIMIT: usize = 64 << 20;
 /// What a peer may hold even when the lane is full, so that frozen peers cannot crowd out healthy ones.

@@ -127,7 +127,7 @@ impl Consensus {
                 to_self,
             },
             slot: fleet_state.decree_number() + 1,
-            voter: Voter::new(saved),
+            voter: Voter::new(saved, fleet_state),
             requests: VecDeque::new(),
             barriers: Vec::new(),
             attempt: None,

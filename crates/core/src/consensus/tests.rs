@@ -580,3 +580,25 @@ fn a_request_outwaits_slow_voters_but_not_missing_ones() {
     fleet.nodes[0].consensus.as_mut().unwrap().outwait_slow_voters(request as u64);
     assert!(matches!(fleet.outcome(request), Err(Refusal::NoMajority { .. })));
 }
+
+#[test]
+fn a_saved_value_that_could_reach_no_other_voter_is_forgotten() {
+    use crate::bundle::{Bundle, Handover, Run};
+    let is_kept = |voters, sizes: &[usize]| {
+        let bundle = |size: &usize| {
+            let (stamp, deps) = Default::default();
+            Bundle { stamp, slot: 1, sealed: 0, deps, rows: vec![0; *size << 20].into() }.into()
+        };
+        let (closes, acceptors) = Default::default();
+        let (tail, leader) =
+            (sizes.iter().map(bundle).collect(), Run { member: id(0), origin: closes });
+        let handover = Handover { closes, end: 1, tail, is_census: false, leader, acceptors };
+        let accepted = Some((Ballot::default(), Decree::Term(handover.into())));
+        let fleet = Fleet::new(1, voters, voters);
+        let vote = Vote { slot: 2, accepted, ..Vote::default() };
+        let consensus = Consensus::new(id(0), Some(vote), 1, &fleet.nodes[0].disk.fleet_state);
+        consensus.voter.vote.accepted.is_some()
+    };
+    assert!(is_kept(3, &[1, 8]) && is_kept(1, &[9]));
+    assert!(!is_kept(3, &[9]) && !is_kept(3, &[7, 7]));
+}

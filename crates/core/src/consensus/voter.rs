@@ -43,10 +43,16 @@ pub(super) struct Voter {
 }
 
 impl Voter {
-    pub fn new(saved: Option<Vote>) -> Self {
+    pub fn new(saved: Option<Vote>, fleet_state: &FleetState) -> Self {
+        let loaded = saved.as_ref().map(Vote::digest);
+        let mut vote = Vote { is_whole: false, ..saved.unwrap_or_default() };
+        // No majority has a value that never left this node, and its proposer found none chosen under an earlier ballot.
+        if fleet_state.voters().len() > 1 {
+            vote.accepted.take_if(|it| matches!(&it.1, Decree::Term(it) if !it.can_be_sent()));
+        }
         Self {
-            loaded: saved.as_ref().map(Vote::digest),
-            vote: Vote { is_whole: false, ..saved.unwrap_or_default() },
+            loaded,
+            vote,
             may_be_old: false,
             known_runs: Vec::new(),
             is_held: false,

@@ -61,6 +61,10 @@ impl Acceptor {
     pub fn forget_applied(&mut self, ground: &dyn Ground) {
         let is_open = |term: &OriginId| ground.end_of(*term).is_none();
         self.held.retain(|(term, slot), _| is_open(term) && *slot > applied_of(ground, *term));
+        // No majority has a bundle that never left this node.
+        if ground.term().is_some_and(|it| it.acceptors.len() > 1) {
+            self.held.retain(|_, bundle| bundle.can_be_sent());
+        }
         self.stopped.retain(is_open);
     }
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::{
-    Context, Ground, Handover, Holding, Message, Output, PATIENCE, RETRY, Run, SILENCE, Term,
+    Context, Ground, Handover, Holding, MAX_BUNDLE_BYTES, Message, Output, PATIENCE, RETRY, Run,
+    SILENCE, Term, WINDOW_BYTES,
 };
 use crate::ids::{MILLI, Micros, OriginId, SECOND};
 
@@ -159,5 +160,8 @@ pub fn keeping(holdings: &[&Holding], me: Run, ground: &dyn Ground) -> Option<Ha
     let (tail, acceptors) = (tail.collect::<Option<_>>()?, ground.voters());
     let leader = if acceptors.contains(&me) { me } else { *acceptors.first()? };
     let closes = ground.term().map(|it| it.id).unwrap_or_default();
-    Some(Handover { closes, end, tail, is_census: ground.is_broken(), leader, acceptors })
+    let handover = Handover { closes, end, tail, is_census: ground.is_broken(), leader, acceptors };
+    // Several acceptors' tails may not fit a frame. What is left once this node has caught up is within one of them.
+    let fits = handover.size() <= WINDOW_BYTES + MAX_BUNDLE_BYTES;
+    (fits || ground.applied() == applied).then_some(handover)
 }

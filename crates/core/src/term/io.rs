@@ -134,6 +134,8 @@ pub enum Input {
     Ran(Ran),
     /// A second has passed, so it is time to look for a better placed leader.
     Survey,
+    /// Whether the node's rows may be wrong. It then leaves the lead to any voter whose rows are sound.
+    Unfit(bool),
 }
 
 /// The outcome of [`Task::Execute`].
@@ -143,6 +145,7 @@ pub struct Ran {
     pub stamp: HlcTimestamp,
     /// See [`Bundle::sealed`].
     pub sealed: Micros,
+    /// At most [`MAX_BUNDLE_BYTES`](super::MAX_BUNDLE_BYTES).
     pub rows: Bytes,
     /// What the rows need, beyond the requests' `after`.
     pub deps: Vec<HlcTimestamp>,

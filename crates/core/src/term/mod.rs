@@ -39,8 +39,10 @@ pub use self::io::{Answer, Ground, Holding, Input, Message, Output, Ran, Request
 use self::leader::Leader;
 use self::placement::Placement;
 pub use self::placement::Remoteness;
-pub use crate::bundle::{Bundle, Handover, Run, Term};
+use crate::bundle::WINDOW_BYTES;
+pub use crate::bundle::{Bundle, Handover, MAX_BUNDLE_BYTES, Run, Term};
 use crate::ids::{HlcTimestamp, MILLI, MemberId, Micros, OriginId, SECOND};
+use crate::lane;
 
 /// A node that has applied no bundle for this long forwards nothing, and a voter closes the term.
 const SILENCE: Micros = 1_500 * MILLI;
@@ -52,8 +54,8 @@ const RETRY: Micros = 200 * MILLI;
 const TICK: Micros = 100 * MILLI;
 /// Requests or results that go together fill frames of about this size.
 const FRAME_BYTES: usize = 256 << 10;
-/// The leader makes no further bundle, and an acceptor takes none, with this much outstanding.
-const WINDOW_BYTES: usize = 2 << 20;
+/// The most that a request's body, or its result, may take. Such a one gets a frame to itself.
+pub const MAX_BODY_BYTES: usize = lane::FRAME_BYTES - lane::FRAME_SLACK;
 
 /// One run's part in the protocol.
 pub struct Participant {
@@ -153,11 +155,13 @@ impl Participant {
             Input::Submit(ticket, request) => self.forwarder.submit(now, ticket, request),
             Input::Message(from, message) => self.receive(&mut cx, from, message),
             Input::Saved { term, slot } => self.acceptor.on_saved(&cx, term, slot),
-            Input::Ran(ran) => {
-                if let Some(leader) = self.leader_of(ran.stamp.origin) {
-                    leader.on_ran(&mut cx, ran);
-                }
-            }
+            Input::Ran(ran) => match self.leader_of(ran.stamp.origin) {
+                // Once saved, it would be in every message that could close the term.
+                Some(leader) if ran.rows.len() > MAX_BUNDLE_BYTES => leader.is_declined = true,
+                Some(leader) => leader.on_ran(&mut cx, ran),
+                None => {}
+            },
+            Input::Unfit(is_unfit) => self.placement.is_unfit = is_unfit,
             Input::Survey => self.placement.survey(&mut cx),
         }
         cx.out

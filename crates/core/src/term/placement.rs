@@ -34,6 +34,8 @@ pub struct Remoteness {
 
 #[derive(Default)]
 pub(super) struct Placement {
+    /// It then gives no time of its own, so that no leader chooses it.
+    pub is_unfit: bool,
     /// Each voter's latest round trips, and when the last ended.
     trips: BTreeMap<MemberId, (VecDeque<Micros>, Micros)>,
     own: Option<Remoteness>,
@@ -56,7 +58,7 @@ impl Placement {
         self.others.retain(|_, (_, at)| now < *at + LIFE);
         self.resting.retain(|_, at| now < *at + REST);
         self.last_known.retain(|member, _| is_voter(member));
-        self.own = self.remoteness(voters.len());
+        self.own = self.remoteness(voters.len()).filter(|_| !self.is_unfit);
         let heirs =
             if self.leader == Some(me.member) { self.name_heirs(&voters) } else { Vec::new() };
         for voter in voters.iter().filter(|it| **it != me && voters.contains(&me)) {
@@ -121,6 +123,10 @@ impl Placement {
 
     /// The one of these runs that should lead rather than this node, if any.
     pub fn better(&self, among: &[Run]) -> Option<Run> {
+        if self.is_unfit {
+            let fit = self.others.iter().filter(|(run, _)| among.contains(run));
+            return fit.min_by_key(|(_, it)| it.0.time).map(|(run, _)| *run);
+        }
         let own = self.own?;
         let is_fit = |run: &Run| {
             among.contains(run)

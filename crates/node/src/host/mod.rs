@@ -14,11 +14,13 @@ use meshrow_core::engine::{
     answer_roll_call, refuse_repeat,
 };
 use meshrow_core::ids::{Address, FleetId, MILLI, MemberId, Micros, NodeKey, SECOND};
-use meshrow_core::term::Task;
+use meshrow_core::lane::WIDE_FRAME_BYTES;
+use meshrow_core::term::{self, Task};
 use meshrow_core::wire::Envelope;
 use meshrow_disk::{Notice, Opened};
 use meshrow_net::shaping::FineTimer;
-use meshrow_net::{Events, Refusal, Transport};
+use meshrow_net::{Events, MAX_FRAME, Refusal, Transport};
+use meshrow_store::refused;
 
 pub(crate) use self::link::{Input, Link};
 use self::mail::Mailbox;
@@ -28,6 +30,8 @@ use crate::gate::Gate;
 use crate::node::Sighting;
 use crate::ticket::ByAllowList;
 use crate::{Node, Seed};
+
+const _: () = assert!(WIDE_FRAME_BYTES == MAX_FRAME);
 
 /// How many inputs are handled before the thread yields, so that the transport can send.
 const BATCH: usize = 128;
@@ -155,6 +159,9 @@ impl Host {
         let running = self.running.as_mut()?;
         let now = running.now();
         running.forget_gone_callers(now.steady);
+        if std::mem::replace(&mut running.is_refusing, refused::is_any()) != running.is_refusing {
+            running.handle(Event::Term(term::Input::Unfit(running.is_refusing)));
+        }
         if running.engine.deadline() <= now.steady {
             running.engine.tick(now);
             for meter in [&mut running.lag, &mut running.report_lag] {

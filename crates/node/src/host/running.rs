@@ -49,6 +49,8 @@ pub(crate) struct Running {
     pub(super) reaching: Waiting<Reached>,
     pub(super) claiming: Waiting<meshrow_core::term::Answer>,
     pub(super) has_been_ready: bool,
+    /// Whether the engine has been told that the node refuses some table.
+    pub(super) is_refusing: bool,
     /// What the gate and the disk were last told of this member's notice to leave.
     pub(super) has_given_notice: Option<bool>,
     /// No earlier engine has had this member's id.
@@ -88,6 +90,7 @@ impl Running {
             reaching: Waiting::new(),
             claiming: Waiting::new(),
             has_been_ready: false,
+            is_refusing: false,
             has_given_notice: None,
             is_first_run: false,
             is_judge_outdated: true,

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId, SECOND};
+use meshrow_core::lane::FRAME_BYTES;
 use meshrow_core::term::{
-    Answer, Bundle, Ground, Holding, Input, Message, Output, Participant, Request, Run, Task, Term,
-    keeping,
+    Answer, Bundle, Ground, Holding, Input, MAX_BUNDLE_BYTES, Message, Output, Participant, Ran,
+    Request, Run, Task, Term, keeping,
 };
 use meshrow_sim::terms::{self, Counts};
 
@@ -116,6 +117,48 @@ fn a_tail_ends_at_its_first_gap() {
     let holding = Holding { applied: 5, tail: [6, 7, 9].map(bundle).into(), is_final: false };
     let handover = keeping(&[&holding], ME, &in_term(7)).unwrap();
     assert_eq!((handover.end, handover.tail), (7, [6, 7].map(bundle).into()));
+}
+
+fn bundle_of(slot: u64, bytes: usize) -> Arc<Bundle> {
+    Arc::new(Bundle { rows: vec![0; bytes].into(), ..Bundle::clone(&bundle(slot)) })
+}
+
+#[test]
+fn a_closer_catches_up_rather_than_join_tails_that_no_frame_has_room_for() {
+    let holding = |applied| {
+        let tail = vec![bundle_of(applied + 1, MAX_BUNDLE_BYTES)];
+        Holding { applied, tail, is_final: false }
+    };
+    assert!(keeping(&[&holding(5)], ME, &in_term(7)).is_some());
+    assert!(keeping(&[&holding(5), &holding(6)], ME, &in_term(7)).is_none());
+}
+
+#[test]
+fn a_saved_bundle_that_could_reach_no_other_acceptor_is_forgotten() {
+    let is_kept = |acceptors: &[Run], bytes| {
+        let term = Term { id: OriginId(7), leader: LEADER, acceptors: acceptors.into() };
+        let mut node = Participant::new(ME, vec![bundle_of(6, bytes)]);
+        let stop = Input::Message(LEADER, Message::Stop { term: term.id });
+        match &node.take(0, &Fixed(Some(term), false), stop)[..] {
+            [Output::Send(_, Message::Stopped { holding, .. })] => !holding.tail.is_empty(),
+            other => panic!("{other:?}"),
+        }
+    };
+    assert!(is_kept(&[LEADER, ME], FRAME_BYTES) && is_kept(&[ME], FRAME_BYTES + 1));
+    assert!(!is_kept(&[LEADER, ME], FRAME_BYTES + 1));
+}
+
+#[test]
+fn a_leader_offers_no_bundle_that_would_keep_its_term_from_closing() {
+    let is_offered = |bytes| {
+        let mut node = Participant::new(LEADER, Vec::new());
+        node.poll(0, &in_term(7));
+        let stamp = HlcTimestamp { time: 1, origin: OriginId(7) };
+        let ran = Input::Ran(Ran { stamp, rows: vec![0; bytes].into(), ..Ran::default() });
+        let outputs = handle(&mut node, 1, &in_term(7), ran);
+        outputs.iter().any(|it| matches!(it, Output::Send(_, Message::Accept(..))))
+    };
+    assert!(is_offered(MAX_BUNDLE_BYTES) && !is_offered(MAX_BUNDLE_BYTES + 1));
 }
 
 #[test]

@@ -89,7 +89,7 @@ impl Holder {
 fn encode<T: Serialize>(answer: Result<T, ApiError>) -> Result<Bytes, String> {
     let bytes = postcard::to_stdvec(&answer.map_err(|it| (it.code, it.error)))
         .expect("an answer always encodes");
-    let fits = bytes.len() < meshrow_net::MAX_FRAME - 1024;
+    let fits = bytes.len() < meshrow_core::lane::FRAME_BYTES - 1024;
     fits.then(|| bytes.into()).ok_or_else(|| "its answer is too long to send".into())
 }
 

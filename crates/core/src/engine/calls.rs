@@ -282,6 +282,11 @@ impl Engine {
         self.strict.stop_confirming(is_abandoned);
     }
 
+    /// Gives up a request for the leader. True if it will never take effect.
+    pub fn withdraw_claim(&mut self, ticket: u64) -> bool {
+        self.terms.withdraw(ticket)
+    }
+
     /// Tells a member that an operator has retired it by force. If that is a choice between the
     /// sides of a fork, the member must give way.
     pub fn overrule(&mut self, now: Now, member: MemberId, address: Address) {

@@ -62,6 +62,10 @@ impl Terms {
         now >= self.alert_until && self.participant.is_idle()
     }
 
+    pub fn withdraw(&mut self, ticket: u64) -> bool {
+        self.participant.withdraw(ticket)
+    }
+
     pub fn take(&mut self, node: &mut Node, now: Micros, mut input: Input) {
         match &mut input {
             Input::Submit(ticket, _) if !node.has_voice() => {

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::spread::Spread;
-use super::{Answer, Context, Ground, Message, PATIENCE, Request, SILENCE, TICK, Task, in_frames};
+use super::{
+    Answer, Context, Ground, Message, PATIENCE, Participant, Request, SILENCE, TICK, Task,
+    in_frames,
+};
 use crate::ids::{HlcTimestamp, MILLI, Micros, OriginId, SECOND};
 
 /// A request that has no reply is sent again after this long. It is longer than any round trip.
@@ -41,6 +44,8 @@ struct Attempt {
     sent: Option<Sent>,
     /// When to send it again, unless it has a reply.
     repeats_at: Option<Micros>,
+    /// Its client no longer wants it, so it goes to no further term.
+    is_withdrawn: bool,
 }
 
 /// An attempt's first sending.
@@ -50,6 +55,16 @@ struct Sent {
     at: Micros,
     /// The last slot that the node had applied. The attempt can be only in a later one.
     after: u64,
+}
+
+impl Participant {
+    /// Gives up a request, which is still answered. True if it has not been sent, and so will never take effect.
+    pub fn withdraw(&mut self, ticket: u64) -> bool {
+        self.forwarder.attempts.values_mut().find(|it| it.ticket == ticket).is_some_and(|it| {
+            it.is_withdrawn = true;
+            it.sent.is_none()
+        })
+    }
 }
 
 impl Forwarder {
@@ -62,12 +77,18 @@ impl Forwarder {
     }
 
     pub fn submit(&mut self, began: Micros, ticket: u64, request: Request) {
+        let (awaited, sent, repeats_at, is_withdrawn) = Default::default();
+        self.enqueue(Attempt { ticket, request, began, awaited, sent, repeats_at, is_withdrawn });
+    }
+
+    /// Gives it a new number, under which it has not been sent.
+    fn enqueue(&mut self, attempt: Attempt) {
         self.next += 1;
         self.unsent.push(self.next);
-        let awaited =
-            if request.body.is_empty() { Vec::new() } else { self.spread.awaited(&request.after) };
-        let attempt = Attempt { ticket, request, began, awaited, sent: None, repeats_at: None };
-        self.attempts.insert(self.next, attempt);
+        let Request { after, body } = &attempt.request;
+        let awaited = if body.is_empty() { Vec::new() } else { self.spread.awaited(after) };
+        self.attempts
+            .insert(self.next, Attempt { awaited, sent: None, repeats_at: None, ..attempt });
     }
 
     pub fn on_reply(&mut self, now: Micros, term: OriginId, slot: u64, results: Vec<(u64, Bytes)>) {
@@ -124,10 +145,12 @@ impl Forwarder {
         self.silent.filter(|(_, until)| now < *until).map(|(term, _)| term)
     }
 
-    /// Leaves those that wait for large writes.
+    /// Leaves those that are withdrawn, or wait for large writes.
     fn take_unsent(&mut self) -> Vec<u64> {
         let Self { attempts, unsent, spread, .. } = self;
-        let is_free = |it: &mut u64| !attempts[it].awaited.iter().any(|it| spread.may_lack(it));
+        let is_free = |it: &mut u64| {
+            !attempts[it].is_withdrawn && !attempts[it].awaited.iter().any(|it| spread.may_lack(it))
+        };
         unsent.extract_if(.., is_free).collect()
     }
 
@@ -142,7 +165,7 @@ impl Forwarder {
                     cx.ask(Task::Answer(attempt.ticket, Answer::Decided(result)));
                 } else {
                     // Its only run is gone with its bundle.
-                    self.submit(attempt.began, attempt.ticket, attempt.request);
+                    self.enqueue(attempt);
                 }
             }
         }
@@ -154,7 +177,7 @@ impl Forwarder {
             it.sent.is_some_and(|it| cx.ground.end_of(it.term).is_some_and(|end| end <= it.after))
         };
         for (_, attempt) in Vec::from_iter(self.attempts.extract_if(.., has_missed)) {
-            self.submit(attempt.began, attempt.ticket, attempt.request);
+            self.enqueue(attempt);
         }
     }
 
@@ -165,7 +188,7 @@ impl Forwarder {
         let dead = self.silent_term(now).filter(|it| cx.ground.end_of(*it).is_some());
         let is_overdue = |number: &u64, it: &mut Attempt| match it.sent {
             Some(Sent { term, at, .. }) => now >= at + PATIENCE || Some(term) == dead,
-            None => now >= it.began + unsent_time && !due.contains(number),
+            None => it.is_withdrawn || now >= it.began + unsent_time && !due.contains(number),
         };
         let overdue = Vec::from_iter(self.attempts.extract_if(.., is_overdue));
         if overdue.is_empty() {

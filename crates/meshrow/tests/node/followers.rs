@@ -145,6 +145,7 @@ fn a_chain_of_followers_has_a_members_reads_and_is_no_member() {
     );
 
     last.write("DELETE FROM items").refused(403, "forbidden", "follower");
+    last.query("level=linearizable", "SELECT 1").refused(403, "forbidden", "follower");
     last.migrate("DROP TABLE items").refused(403, "forbidden", "follower");
     for path in ["/v1/history", "/v1/changes", "/v1/backup", "/v1/members", "/v1/verify"] {
         last.get(path).refused(403, "forbidden", "follower");
@@ -167,6 +168,8 @@ fn a_chain_of_followers_has_a_members_reads_and_is_no_member() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_postgres_port_reads_and_says_that_it_is_read_only() {
     let site = Site::up(1, 1);
+    let claims = "CREATE TABLE claims (id INT PRIMARY KEY) WITH (consistency = 'linearizable')";
+    site.at("n0").migrate(claims).ok();
     site.await_followers(&site.at("n0").write("INSERT INTO items VALUES (7, 'a')").token());
     let url = site.node("f0").unwrap().pg;
     let (client, connection) = tokio_postgres::connect(&url, tokio_postgres::NoTls).await.unwrap();
@@ -176,9 +179,12 @@ async fn the_postgres_port_reads_and_says_that_it_is_read_only() {
         .await
         .unwrap();
     assert_eq!(client.query_one("SELECT id FROM items", &[]).await.unwrap().get::<_, i64>(0), 7);
-    for sql in
-        ["DELETE FROM items", "BEGIN; DELETE FROM items", "CREATE TABLE t (k int PRIMARY KEY)"]
-    {
+    for sql in [
+        "DELETE FROM items",
+        "BEGIN; DELETE FROM items",
+        "BEGIN; DELETE FROM claims",
+        "CREATE TABLE t (k int PRIMARY KEY)",
+    ] {
         let error = client.batch_execute(sql).await.unwrap_err();
         assert_eq!(error.code().map(|it| it.code()), Some("25006"), "{sql}: {error:?}");
         client.batch_execute("ROLLBACK").await.unwrap();

@@ -79,3 +79,4 @@ mod threads;
 mod unit;
 mod unread;
 mod verdict;
+mod write_options;

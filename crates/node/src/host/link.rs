@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 
 use super::Running;
 use super::mail::{self, Mailbox, Mailer};
+use crate::node::ClaimId;
 
 /// What reaches the host, besides frames.
 pub(crate) enum Input {
@@ -91,13 +92,24 @@ impl Link {
         .await
     }
 
-    /// Sends a request to the leader of the linearizable tables.
-    pub async fn claim(&self, request: term::Request) -> Option<term::Answer> {
-        self.ask(move |running, reply| {
-            let ticket = running.claiming.add(reply);
+    /// Hands over a request for the leader of the linearizable tables.
+    pub fn claim(&self, request: term::Request) -> (ClaimId, oneshot::Receiver<term::Answer>) {
+        let (id, (reply, answer)) = (ClaimId::default(), oneshot::channel());
+        let ClaimId(taken) = id.clone();
+        self.send(Input::Call(Box::new(move |running| {
+            let &(_, ticket) = taken.get_or_init(|| (running.origin, running.claiming.add(reply)));
             running.handle(Event::Term(term::Input::Submit(ticket, request)));
-        })
-        .await
+        })));
+        (id, answer)
+    }
+
+    /// Gives up such a request. Says whether that came in time, so that it will never take effect.
+    pub async fn withdraw(&self, ClaimId(id): ClaimId) -> bool {
+        let withdraw = move |running: &mut Running| {
+            let own = id.get().filter(|(origin, _)| *origin == running.origin);
+            own.is_some_and(|&(_, ticket)| running.engine.withdraw_claim(ticket))
+        };
+        self.call(withdraw).await.unwrap_or(false)
     }
 
     /// Whether a majority of the voters came to hold the token in time.

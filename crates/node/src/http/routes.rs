@@ -206,7 +206,7 @@ impl Asking {
     pub async fn answer(&self, node: &Node, statement: Statement) -> Result<Bytes, ApiError> {
         node.wait_for(&self.options.after, self.options.timeout).await?;
         if self.is_linearizable {
-            Box::pin(node.await_claims()).await?;
+            Box::pin(node.await_claims(self.options.timeout)).await?;
         }
         if self.wants_token {
             node.await_swap().await;

@@ -46,6 +46,19 @@ impl<'a> Cancel<'a> {
         }
     }
 
+    /// The same, and it is also dropped after `limit`.
+    pub async fn within<T>(
+        &mut self,
+        limit: Option<Duration>,
+        work: impl Future<Output = T>,
+    ) -> Result<T, ApiError> {
+        tokio::select! {
+            biased;
+            outcome = self.unless(work) => outcome,
+            () = async { sleep(limit.unwrap_or_default()).await }, if limit.is_some() => Err(timed_out()),
+        }
+    }
+
     /// Waits for the writer's answer. At the client's request, or after `limit`, the script is
     /// withdrawn if it still waits. One that runs is stopped, and only the answer tells whether in time.
     pub async fn answer<T>(
@@ -56,13 +69,9 @@ impl<'a> Cancel<'a> {
         let mut answer = pin!(answer);
         let Some(Means { stop, is_taken, .. }) = &self.0 else { return answer.await };
         let (stop, is_taken) = (stop.clone(), is_taken.clone());
-        let why = tokio::select! {
-            biased;
-            outcome = self.unless(&mut answer) => match outcome {
-                Ok(answer) => return answer,
-                Err(cancelled) => cancelled,
-            },
-            () = async { sleep(limit.unwrap_or_default()).await }, if limit.is_some() => timed_out(),
+        let why = match self.within(limit, &mut answer).await {
+            Ok(answer) => return answer,
+            Err(why) => why,
         };
         stop.store(true, SeqCst);
         while is_taken.swap(true, SeqCst) {

@@ -1,20 +1,22 @@
 //! Sends writes to the leader of the linearizable tables, and makes reads wait until they are current.
 
-use std::time::{Duration, Instant};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
-use meshrow_api::{ApiError, Code, WriteReply};
+use meshrow_api::{ApiError, Code};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::HlcTimestamp;
-use meshrow_core::term::{Answer, Request};
+use meshrow_core::ids::{HlcTimestamp, OriginId};
+use meshrow_core::term::{self, Answer};
 use meshrow_core::token::Token;
 use meshrow_disk::{Found, Written, check_key_length, time_of_key};
-use meshrow_store::{Decision, Forwarded, Schema, Script, Statements};
-use tokio::sync::Semaphore;
+use meshrow_store::{Caller, Decision, Forwarded, Request, Schema};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::acknowledge::Saved;
 use super::cancel::Cancel;
 use super::{Node, WriteOptions};
+use crate::follower;
 use crate::gate::Gate;
 
 /// The KiB of requests that may wait for the leader at one time. Each takes at least one.
@@ -22,127 +24,183 @@ const MAX_WAITING_KIB: usize = 32 << 10;
 const PATIENCE: Duration = Duration::from_secs(2);
 const NO_LEADER: &str = "this node is in touch with no leader that has a majority of the voters";
 
-pub(super) struct Waiting(Semaphore);
+pub(super) struct Waiting(Arc<Semaphore>);
 
 impl Default for Waiting {
     fn default() -> Self {
-        Self(Semaphore::new(MAX_WAITING_KIB))
+        Self(Arc::new(Semaphore::new(MAX_WAITING_KIB)))
     }
+}
+
+/// Names a request for the leader, by the engine that has taken it and its ticket there.
+#[derive(Clone, Default)]
+pub(crate) struct ClaimId(pub Arc<OnceLock<(OriginId, u64)>>);
+
+/// A request that the engine has taken. Dropping it withdraws it. If that comes too late, it keeps its room until it
+/// is answered, and its caller pays for its rows all the same.
+struct Claim<'a> {
+    node: &'a Node,
+    caller: &'a Caller,
+    id: ClaimId,
+    /// Until the answer has come.
+    due: Option<(oneshot::Receiver<Answer>, OwnedSemaphorePermit)>,
+}
+
+impl Claim<'_> {
+    async fn answer(&mut self) -> Answer {
+        let Some((answer, _)) = &mut self.due else { return Answer::Unknown };
+        let answer = answer.await.unwrap_or(Answer::Unknown);
+        self.due = None;
+        answer
+    }
+
+    /// Gives up as soon as the caller's token is removed, if the request has not left by then.
+    async fn decision(&mut self) -> Result<Decision, ApiError> {
+        let (caller, mut reloads) = (self.caller, self.node.reloads());
+        let answer = tokio::select! {
+            biased;
+            answer = self.answer() => answer,
+            () = async { drop(reloads.wait_for(|_| caller.is_removed()).await) } => {
+                if self.node.0.engine.withdraw(self.id.clone()).await {
+                    caller.check_current()?;
+                }
+                self.answer().await
+            }
+        };
+        paid_for(answer, caller)
+    }
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        let Some((answer, room)) = self.due.take() else { return };
+        let (engine, caller, id) =
+            (self.node.0.engine.clone(), self.caller.clone(), self.id.clone());
+        let settle = async move {
+            engine.withdraw(id).await;
+            drop((answer.await.map(|it| paid_for(it, &caller)), room));
+        };
+        // There is none once the process is ending.
+        drop(Handle::try_current().map(|runtime| runtime.spawn(settle)));
+    }
+}
+
+/// Counts the rows that the leader has changed against the caller's rate.
+fn paid_for(answer: Answer, caller: &Caller) -> Result<Decision, ApiError> {
+    match answer {
+        Answer::Decided(it) => Decision::decode(&it).inspect(|it| caller.owe(it.row_count)),
+        Answer::NoMajority => Err(not_written()),
+        Answer::Unknown => Err(undecided()),
+    }
+}
+
+fn not_written() -> ApiError {
+    let error =
+        format!("nothing was written: {NO_LEADER}, or those lack a large write that it follows");
+    ApiError::new(Code::NoMajority, error)
+}
+
+fn undecided() -> ApiError {
+    let error =
+        "the write went to the leader, and no decision came in time. It may or may not take effect";
+    ApiError::new(Code::UnknownOutcome, error)
 }
 
 impl Node {
     /// Returns once this node holds every linearizable write that was acknowledged, on any node, before the call.
-    pub async fn await_claims(&self) -> Result<(), ApiError> {
+    pub async fn await_claims(&self, timeout: Option<Duration>) -> Result<(), ApiError> {
         if self.is_follower() {
-            let error = "a follower cannot read at the level `linearizable`: ask a member";
-            return Err(ApiError::new(Code::Forbidden, error));
+            return Err(follower::refusal());
         }
         self.admit(Gate::admits_reads)?;
-        let refusal =
-            || ApiError::new(Code::NoMajority, format!("the read was not run: {NO_LEADER}"));
         let has_any = async || self.latest_schema().await.map(|it| it.routing().has_any());
-        if !has_any().await? {
-            // The fleet may have such a table all the same, even under the name of a plain one here.
-            self.0.engine.barrier(PATIENCE, false).await.map_err(|_| refusal())?;
+        let is_current = async {
             if !has_any().await? {
-                return Ok(());
+                // The fleet may have such a table all the same, even under the name of a plain one here.
+                let is_agreed = self.0.engine.barrier(PATIENCE, false).await.is_ok();
+                if !is_agreed || !has_any().await? {
+                    return Ok(is_agreed);
+                }
             }
-        }
-        match self.forward(Request { after: Vec::new(), body: Bytes::new() }).await? {
-            Answer::Decided(_) => Ok(()),
-            _ => Err(refusal()),
+            self.ask_for_bundle(Vec::new()).await
+        };
+        match Cancel::default().within(timeout, is_current).await.unwrap_or(Ok(false))? {
+            true => Ok(()),
+            false => {
+                Err(ApiError::new(Code::NoMajority, format!("the read was not run: {NO_LEADER}")))
+            }
         }
     }
 
     /// Has the leader make a bundle once its copy holds these writes. Says whether this node has applied that.
     pub(super) async fn pass_leader(&self, after: Vec<HlcTimestamp>) -> bool {
         self.0.disk.with_fleet_state(|it| it.term().is_none())
-            || matches!(
-                self.forward(Request { after, body: Bytes::new() }).await,
-                Ok(Answer::Decided(_))
-            )
+            || self.ask_for_bundle(after).await.unwrap_or(false)
     }
 
-    pub(super) async fn write_by_leader(
+    async fn ask_for_bundle(&self, after: Vec<HlcTimestamp>) -> Result<bool, ApiError> {
+        let request = term::Request { after, body: Bytes::new() };
+        Ok(matches!(self.forward(request, Caller::unlimited())?.answer().await, Answer::Decided(_)))
+    }
+
+    /// Has the leader run a transaction, and waits until this node shows it.
+    pub(super) async fn submit_to_leader(
         &self,
-        statements: Statements,
+        request: Request,
         schema: &Schema,
         options: &WriteOptions,
-    ) -> Result<WriteReply, ApiError> {
-        let key = options.idempotency_key.as_deref();
+        cancel: &mut Cancel<'_>,
+    ) -> Result<Written, ApiError> {
+        // The acknowledgement sees to the strictness.
+        let WriteOptions { caller, after, timeout, idempotency_key, strict: _, other_region: _ } =
+            options;
+        let key = idempotency_key.as_deref();
         key.map(check_key_length).transpose()?;
-        let key = key.map(|key| (key, time_of_key(key)));
-        let forwarded = Forwarded::of_statements(statements, key, schema)?;
-        self.save_by_leader(&forwarded, options, &mut Cancel::default()).await
-    }
+        let is_script = matches!(request, Request::Script(_));
+        let has_looked = matches!(&request, Request::Script(it) if it.has_looked);
+        let forwarded = Forwarded::new(request, key.map(|key| (key, time_of_key(key))), schema)?;
 
-    /// Gives nothing if the script neither writes nor locks a linearizable table.
-    pub(super) async fn commit_by_leader(
-        &self,
-        script: &Script,
-        options: &WriteOptions,
-        cancel: &mut Cancel<'_>,
-    ) -> Result<Option<WriteReply>, ApiError> {
-        let schema = self.latest_schema().await?;
-        let routing = schema.routing();
-        if !routing.has_any()
-            || !script.locks.iter().any(|it| routing.is_linearizable(it))
-                && !script.lines().any(|it| routing.writes(&it.statement.sql))
-        {
-            return Ok(None);
-        }
-        let forwarded = Forwarded::of_script(script, &schema)?;
-        Box::pin(self.save_by_leader(&forwarded, options, cancel)).await.map(Some)
-    }
-
-    async fn save_by_leader(
-        &self,
-        forwarded: &Forwarded,
-        options: &WriteOptions,
-        cancel: &mut Cancel<'_>,
-    ) -> Result<WriteReply, ApiError> {
-        let (started, body) = (Instant::now(), forwarded.encode()?);
-        cancel.unless(self.await_start(&options.caller, &options.after, options.timeout)).await??;
-        self.admit(Gate::admits_writes)?;
-        let pending = self.pending(options)?;
+        // The token must cover what the client has seen, and has room for only one position. If that is to be the
+        // leader's, the leader must first hold all of it.
+        let has_seen = has_looked || after.iter().any(|it| it.found.is_some());
         let causes = |held: &FleetState| {
-            let of = |token: &Token| held.causes(token, |_| false);
-            options.after.iter().map(of).collect::<Option<Vec<_>>>()
+            let read = has_looked.then(|| held.position());
+            let seen = after.iter().filter_map(|it| it.found.clone()).chain(read);
+            let seen = seen.take_while(|_| forwarded.is_mixed()).map(Token::from);
+            let causes = after.iter().cloned().chain(seen).map(|it| held.causes(&it, |_| false));
+            causes.collect::<Option<Vec<_>>>()
         };
-        let after = match options.after.is_empty() {
-            true => Vec::new(),
-            false => self.0.disk.with_fleet_state(causes).ok_or_else(|| self.not_ready())?.concat(),
+        let after = match has_seen || !after.is_empty() {
+            true => self.0.disk.with_fleet_state(causes).ok_or_else(|| self.not_ready())?.concat(),
+            false => Vec::new(),
         };
-        let mut decision = match self.forward(Request { after, body }).await? {
-            Answer::Decided(decision) => Decision::decode(&decision)?,
-            Answer::NoMajority => {
-                let error = format!(
-                    "nothing was written: {NO_LEADER}, or those lack a large write that it follows"
-                );
-                return Err(ApiError::new(Code::NoMajority, error));
-            }
-            Answer::Unknown => {
-                let error = "the write went to the leader, and no decision came in time. It may or \
-                             may not take effect";
-                return Err(ApiError::new(Code::UnknownOutcome, error));
-            }
+        let mut claim = self.forward(term::Request { after, body: forwarded.encode()? }, caller)?;
+        let mut decision = match cancel.within(*timeout, claim.decision()).await {
+            Ok(decision) => decision?,
+            Err(_) if !self.0.engine.withdraw(claim.id.clone()).await => return Err(undecided()),
+            Err(why) => return Err(if is_script { why } else { not_written() }),
         };
-        options.caller.owe(decision.row_count);
-        let found = decision.found.take().filter(|it| !it.is_sealed()).map(Found::new);
+        let found = match decision.found.take() {
+            Some(leaders) => Some(leaders).filter(|it| has_seen || !it.is_sealed()),
+            None => has_seen.then(|| self.0.disk.with_fleet_state(FleetState::position)),
+        };
         let (token, (txn, results)) = (decision.stamp, decision.into_results()?);
         // Even if it changed nothing, its token must cover the bundles that it saw.
-        let (changed, bytes, repeated) = (true, 0, false);
-        let written = Written { results, txn, token, changed, bytes, found, repeated };
-        let reply = pending.acknowledge(Saved::Transaction(&written), cancel).await?;
-        Ok(WriteReply { results: written.results, time: started.elapsed().as_secs_f64(), ..reply })
+        let (found, changed, bytes, repeated) = (found.map(Found::new), true, 0, false);
+        Ok(Written { results, txn, token, changed, bytes, found, repeated })
     }
 
-    async fn forward(&self, request: Request) -> Result<Answer, ApiError> {
+    fn forward<'a>(
+        &'a self,
+        request: term::Request,
+        caller: &'a Caller,
+    ) -> Result<Claim<'a>, ApiError> {
         let kib = 1 + (request.body.len() >> 10) as u32;
-        let _room = self.0.claims.0.try_acquire_many(kib).map_err(|_| {
+        let room = self.0.claims.0.clone().try_acquire_many_owned(kib).map_err(|_| {
             let error = "too many requests are waiting for the leader; nothing was written";
             ApiError::new(Code::Overloaded, error)
         })?;
-        Ok(self.0.engine.claim(request).await.unwrap_or(Answer::Unknown))
+        let (id, answer) = self.0.engine.claim(request);
+        Ok(Claim { node: self, caller, id, due: Some((answer, room)) })
     }
 }

@@ -58,6 +58,7 @@ pub use self::except::Except;
 pub(crate) use self::figures::Sizes;
 pub use self::handover::StoppedLast;
 pub use self::history::UndoOptions;
+pub(crate) use self::linearizable::ClaimId;
 pub(crate) use self::members_table::Sighting;
 pub use self::read::ReadOptions;
 pub use self::retirement::Word;

@@ -39,15 +39,14 @@ impl Node {
         *self.0.normaliser.0.write() = Some((number, schema.clone()));
         Ok(schema)
     }
+}
 
-    pub(super) async fn normalise(
-        &self,
-        given: Vec<Statement>,
-        caller: &Caller,
-    ) -> Result<Statements, ApiError> {
-        let schema = self.latest_schema().await?;
-        let bytes: usize = given.iter().map(|statement| statement.sql.len()).sum();
-        let is_slow = bytes > INLINE_SQL_BYTES || is_large(given.iter().map(Statement::size));
-        aside_if(is_slow, || Statements::new(given, schema, caller.clone()))
-    }
+pub(super) fn normalise(
+    given: Vec<Statement>,
+    schema: &Arc<Schema>,
+    caller: &Caller,
+) -> Result<Statements, ApiError> {
+    let bytes: usize = given.iter().map(|statement| statement.sql.len()).sum();
+    let is_slow = bytes > INLINE_SQL_BYTES || is_large(given.iter().map(Statement::size));
+    aside_if(is_slow, || Statements::new(given, schema.clone(), caller.clone()))
 }

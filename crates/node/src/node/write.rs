@@ -1,5 +1,6 @@
 //! Runs clients' transactions.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshrow_api::words::some_of;
@@ -9,11 +10,12 @@ use meshrow_core::ids::{MILLI, Micros};
 use meshrow_core::timeline::AGREEMENT;
 use meshrow_core::token::Token;
 use meshrow_disk::{AWAITS_SEAL, Written, time_of_key};
-use meshrow_store::{Caller, Rehearsals, Script};
+use meshrow_store::{Caller, Rehearsals, Request, Schema, Script};
 use tokio::sync::Notify;
 
 use super::acknowledge::Saved;
 use super::cancel::Cancel;
+use super::normalise::normalise;
 use super::stranded::absent_members;
 use super::{Node, aside_if, is_large};
 use crate::gate::Gate;
@@ -28,7 +30,7 @@ pub struct WriteOptions {
     pub other_region: bool,
     /// Writes that this node must hold before the statements run. No node shows this one earlier.
     pub after: Vec<Token>,
-    /// Limits each of: the wait for `after`, the run, and the wait for peers.
+    /// Limits each of: the wait for `after`, the run or the wait for the leader, and the wait for peers.
     pub timeout: Option<Duration>,
     /// A write that repeats an earlier one's key gets that one's reply and does not run.
     pub idempotency_key: Option<String>,
@@ -55,24 +57,10 @@ impl Node {
             return Err(ApiError::new(Code::BadRequest, mistake));
         }
         options.check()?;
-        options.caller.check_rate()?;
-        let key = options.idempotency_key.clone();
-        let bytes = statements.iter().map(Statement::size).sum();
-        // A key's fingerprint covers every byte of the statements.
-        let slow = key.is_some() && is_large([bytes].into_iter());
-        if let Some(made) = key.as_deref().and_then(time_of_key) {
-            self.await_time(made).await;
-        }
-        let statements = self.normalise(statements, &options.caller).await?;
-        if let Some(schema) = statements.for_leader() {
-            return Box::pin(self.write_by_leader(statements, &schema, options)).await;
-        }
-        let submit = |run_time| {
-            aside_if(slow, || {
-                self.0.disk.write_within(statements, key, run_time, options.after.clone())
-            })
+        let request = |schema: &Arc<Schema>| {
+            normalise(statements, schema, &options.caller).map(Request::Statements)
         };
-        match self.save(options, &mut Cancel::default(), submit).await {
+        match self.save(request, options, &mut Cancel::default()).await {
             Err(error) if error.code == Code::Conflict && error.error.contains(AWAITS_SEAL) => {
                 Err(self.explain_doubt(error).await)
             }
@@ -121,14 +109,7 @@ impl Node {
         options: &WriteOptions,
         cancel: &mut Cancel<'_>,
     ) -> Result<WriteReply, ApiError> {
-        options.caller.check_rate()?;
-        if let Some(reply) = self.commit_by_leader(&script, options, cancel).await? {
-            return Ok(reply);
-        }
-        self.save(options, cancel, |run_time| {
-            self.0.disk.run_script(script, run_time, options.after.clone())
-        })
-        .await
+        self.save(|_| Ok(Request::Script(script)), options, cancel).await
     }
 
     /// A token that covers every row change that this node has applied, and its schema.
@@ -147,24 +128,53 @@ impl Node {
         Ok(self.0.rehearsals.read().clone())
     }
 
-    async fn save<F: Future<Output = Result<Written, ApiError>>>(
+    /// The one path of a client's transaction, whether this node's writer runs it or the leader does.
+    async fn save(
         &self,
+        request: impl FnOnce(&Arc<Schema>) -> Result<Request, ApiError>,
         options: &WriteOptions,
         cancel: &mut Cancel<'_>,
-        submit: impl FnOnce(Duration) -> F,
     ) -> Result<WriteReply, ApiError> {
         let started = Instant::now();
         crate::threads::note_write();
+        options.caller.check_rate()?;
+        if let Some(made) = options.idempotency_key.as_deref().and_then(time_of_key) {
+            self.await_time(made).await;
+        }
         cancel.unless(self.await_start(&options.caller, &options.after, options.timeout)).await??;
+        // Only now does the node have the schema that `after` names.
+        let schema = self.latest_schema().await?;
+        let request = request(&schema)?;
         self.admit(Gate::admits_writes)?;
         let pending = self.pending(options)?;
 
-        let answer = submit(options.timeout.unwrap_or(Duration::MAX));
-        let written = cancel
-            .answer(answer, options.timeout)
-            .await
-            .map_err(|it| self.blame_unbuilt(it, started))?;
+        let written = match request.needs_leader(&schema) {
+            true => Box::pin(self.submit_to_leader(request, &schema, options, cancel)).await,
+            false => self.submit_to_writer(request, options, cancel).await,
+        };
+        let written = written.map_err(|it| self.blame_unbuilt(it, started))?;
         let reply = pending.acknowledge(Saved::Transaction(&written), cancel).await?;
         Ok(WriteReply { results: written.results, time: started.elapsed().as_secs_f64(), ..reply })
+    }
+
+    async fn submit_to_writer(
+        &self,
+        request: Request,
+        options: &WriteOptions,
+        cancel: &mut Cancel<'_>,
+    ) -> Result<Written, ApiError> {
+        let (disk, after) = (&self.0.disk, options.after.clone());
+        let (key, run_time) =
+            (options.idempotency_key.clone(), options.timeout.unwrap_or(Duration::MAX));
+        match request {
+            Request::Statements(it) => {
+                // A key's fingerprint covers every byte of the statements.
+                let is_slow = key.is_some() && is_large(it.given().iter().map(Statement::size));
+                aside_if(is_slow, || disk.write_within(it, key, run_time, after)).await
+            }
+            Request::Script(it) => {
+                cancel.answer(disk.run_script(it, run_time, after), options.timeout).await
+            }
+        }
     }
 }

@@ -96,7 +96,7 @@ impl Session {
         if !asks && !prepared.uses_linearizable() {
             return Ok(());
         }
-        Box::pin(self.link.attend(self.server.node.await_claims())).await?;
+        Box::pin(self.link.attend(self.server.node.await_claims(self.settings.timeout))).await?;
         // An earlier statement may have taken a snapshot without this wait.
         if let Some(transaction) = self.transaction.as_mut().filter(|it| !it.has_awaited_claims) {
             transaction.has_awaited_claims = true;

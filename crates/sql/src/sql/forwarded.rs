@@ -123,7 +123,23 @@ impl Sender {
 
 impl Forwarded {
     /// `key` is an idempotency key, with the time that it carries.
-    pub fn of_statements(
+    pub fn new(
+        request: Request,
+        key: Option<(&str, Option<Micros>)>,
+        schema: &Schema,
+    ) -> Result<Self, ApiError> {
+        match request {
+            Request::Statements(statements) => Self::of_statements(statements, key, schema),
+            Request::Script(script) => Self::of_script(&script, schema),
+        }
+    }
+
+    /// Whether it may read or write an ordinary table.
+    pub fn is_mixed(&self) -> bool {
+        self.is_mixed
+    }
+
+    fn of_statements(
         statements: Statements,
         key: Option<(&str, Option<Micros>)>,
         schema: &Schema,
@@ -147,8 +163,22 @@ impl Forwarded {
     }
 
     /// It is a conflict if the script relies on having been alone, since only its own node can tell that.
-    pub fn of_script(script: &Script, schema: &Schema) -> Result<Self, ApiError> {
-        if script.alone_since.is_some() {
+    fn of_script(script: &Script, schema: &Schema) -> Result<Self, ApiError> {
+        // Its own node sees to its cancel, its token and its rate. The leader checks every step, which is all that a
+        // lock asks for, and takes no script that changes the schema.
+        let Script {
+            steps: taken,
+            new,
+            undone,
+            alone_since,
+            cancel: _,
+            is_taken: _,
+            has_looked: _,
+            paid: _,
+            locks: _,
+            previewed: _,
+        } = script;
+        if alone_since.is_some() {
             return Err(conflict());
         }
         let mut room = MAX_FORWARDED_BYTES;
@@ -167,7 +197,7 @@ impl Forwarded {
             Ok::<_, ApiError>(SentLine { statement, pin: line.pin, records, copies: line.copies })
         };
         let mut steps = Vec::new();
-        for step in Step::last_stage(&script.steps) {
+        for step in Step::last_stage(taken) {
             steps.push(match step {
                 Step::Line(line, seen) => SentStep::Line(sent(line)?, *seen),
                 Step::Mark => SentStep::Mark,
@@ -175,8 +205,8 @@ impl Forwarded {
                 Step::Stage(_) => continue,
             });
         }
-        let new = script.new.iter().map(|line| sent(line)).collect::<Result<_, _>>()?;
-        let (version, undone) = (schema.catalog().version, script.undone.clone());
+        let new = new.iter().map(|line| sent(line)).collect::<Result<_, _>>()?;
+        let (version, undone) = (schema.catalog().version, undone.clone());
         Ok(Self {
             sender: Sender::of(script.lines().next().map_or(Caller::unlimited(), |it| &it.caller)),
             key: None,

@@ -69,6 +69,19 @@ impl Request {
         }
     }
 
+    /// Whether it writes or locks a linearizable table, or depends on a count of its rows.
+    pub fn needs_leader(&self, schema: &Schema) -> bool {
+        let routing = schema.routing();
+        routing.has_any()
+            && match self {
+                Self::Statements(it) => it.given().iter().any(|it| routing.needs_leader(it)),
+                Self::Script(it) => {
+                    it.locks.iter().any(|it| routing.is_linearizable(it))
+                        || it.lines().any(|it| routing.needs_leader(&it.statement))
+                }
+            }
+    }
+
     /// Fails if a result is not what its statement [expects](Statement::expecting).
     pub fn check(&self, results: &[StatementResult]) -> Result<()> {
         let Self::Statements(statements) = self else { return Ok(()) };

@@ -325,13 +325,6 @@ impl Statements {
         self.given
     }
 
-    /// The schema that they were converted for, if by that they must go to the leader of the linearizable tables.
-    pub fn for_leader(&self) -> Option<Arc<Schema>> {
-        let (schema, _) = self.converted.as_ref()?;
-        let routing = Some(schema.routing()).filter(|it| it.has_any())?;
-        self.given.iter().any(|it| routing.needs_leader(it)).then(|| schema.clone())
-    }
-
     /// As the previous release spelled them for the hash of an idempotency key.
     pub fn as_released(&self, catalog: &Catalog) -> Result<Vec<Statement>, ApiError> {
         let longest = self.given.iter().map(|it| it.sql.len()).max().unwrap_or(0);

@@ -275,8 +275,10 @@ impl Caller {
         self.spend(1)
     }
 
-    /// Counts a transaction's rows against the rate, less what its earlier runs have `paid`.
+    /// Counts a transaction's rows against the rate, less what its earlier runs have `paid`. Every run ends
+    /// here, perhaps long after it was let in, so the access token must still be good.
     pub fn charge(&self, rows: u64, paid: &AtomicU64) -> Result<(), ApiError> {
+        self.check_current()?;
         match rows.saturating_sub(paid.load(Relaxed)) {
             0 => Ok(()),
             owed => self.spend(owed).map(|()| paid.store(rows, Relaxed)),

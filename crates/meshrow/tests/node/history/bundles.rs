@@ -125,11 +125,12 @@ fn the_feed_adds_up_to_the_tables_through_changes_of_leader() {
                     }
                 });
             }
-            fleet.kill(&format!("n{old}")).unwrap();
+            fleet.pause(&format!("n{old}")).unwrap();
             claim(&others[0], &format!("term {term}"));
         });
-        fleet.start(&format!("n{old}")).unwrap();
-        fleet.all().iter().for_each(Http::await_health);
+        fleet.resume(&format!("n{old}")).unwrap();
+        // Every node then knows the new leader.
+        (0..3).for_each(|at| _ = claim(&fleet.n(at), &format!("after {term} on {at}")));
     }
     claim(&fleet.n(0), "last");
     fleet.converge();

@@ -120,8 +120,8 @@ Promise 8 forbids the second, and ranks first. A delete that yields to later upd
 This is [the rule for every delete](../docs/using/conflicts.md) and a concurrent update. An undo keeps more than a plain `DELETE` does, since it spares the row for each update up to B's last answer.
 `an_update_that_missed_the_undo_of_an_insert_fares_as_if_it_had_missed_a_plain_delete` runs both. In each, undoing the removal restores the row with B's update, so the update is displaced and not destroyed.
 
-A's reply cannot list the update, since it is the same in the first and third histories. Where no link is cut, A could ask every member once more after its commit, and list what it then finds.
-We chose not to. That would keep no update, make each undo wait for another round of the whole fleet, and give a list that the client could not take for complete.
+A's reply cannot list the update, since it is the same in the first and third histories. Where no link is cut, it can. So after an undo that deletes rows, A asks every member once more, and lists the updates that it then finds.
+It names any member that does not answer, so a list without such a note is complete.
 
 ## A program reads the file
 

@@ -12,7 +12,7 @@ Nothing said what several undos should give, so each fix was judged by its own c
 
 ## The specification
 
-The rows are what the conflict rule gives as if the undone transactions had never run. Undoing an undo lets its target stand again. What an undo wrote never counts. There is one exception: an undone insert of a new row stays if a standing update of that key is stamped before the undo. Otherwise that edit would be lost.
+The rows are what the conflict rule gives as if the undone transactions had never run. Undoing an undo lets its target stand again. What an undo wrote never counts. There is one exception: an undone insert of a new row stays if a standing update of that key is stamped before the undo. Otherwise that edit would be lost. That exception was too narrow: see [An undo keeps what stands](undo-keeps-what-stands.md).
 
 ## Options
 

@@ -4,11 +4,12 @@
 //! it stages them, so that a large one is merged on a shadow while small writes go on.
 
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::reservation::end_of_term;
+use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
 use meshrow_history::undo::{Commit, Round, Stop};
 use meshrow_history::{Source, unreadable};
@@ -19,13 +20,13 @@ use meshrow_store::{Amended, Local, ShadowMaker};
 use parking_lot::RwLockReadGuard;
 use tokio::sync::oneshot;
 
-use crate::Written;
 use crate::client::aside::Loan;
 use crate::large::Unlogged;
 use crate::large::own::Own;
 use crate::threads::shared::Shared;
-use crate::writer::command::{Glance, Look};
+use crate::writer::command::{Drain, Glance, Look};
 use crate::writer::queue::{self, Terms, Work};
+use crate::{Disk, Written};
 
 /// How far the log has been read, and what the file had got besides.
 type Read = (Position, Unlogged);
@@ -37,7 +38,7 @@ pub struct UndoWriter<'a> {
     pub catalog: Arc<Catalog>,
     read: Read,
     staged: Option<Staged>,
-    /// From when it first stages.
+    /// From when it first stages until its commit.
     _no_rearranging: Option<RwLockReadGuard<'a, ()>>,
     _no_trimming: RwLockReadGuard<'a, ()>,
 }
@@ -54,6 +55,18 @@ struct Staged {
 fn look(shared: &Shared) -> Result<(FleetState, Arc<Catalog>, Read), ApiError> {
     let Glance { fleet_state, catalog, applied, unlogged, .. } = shared.ask(Look)?;
     Ok((fleet_state, catalog, (applied, unlogged)))
+}
+
+impl Disk {
+    /// Whether some write that has yet to commit has run on tables that lack what the token covers. This blocks.
+    pub fn has_older_view(&self, token: Token) -> Result<bool, ApiError> {
+        let views = self.shared.queue.lock().views.clone();
+        if views.iter().filter_map(Weak::upgrade).any(|seen| !seen.covers(&token)) {
+            return Ok(true);
+        }
+        // One that has just gone may belong to a batch that is still open.
+        self.shared.ask(Drain).map(|()| false)
+    }
 }
 
 impl<'a> UndoWriter<'a> {
@@ -164,7 +177,9 @@ impl<'a> UndoWriter<'a> {
         loan.finish((local, shadowed), commit);
         self.shared.wake.notify_one();
         let lost = "the writer failed during the undo, which may or may not take effect";
-        match answer.await.unwrap_or_else(|_| Err(ApiError::new(Code::UnknownOutcome, lost))) {
+        let answer = answer.await;
+        self._no_rearranging = None;
+        match answer.unwrap_or_else(|_| Err(ApiError::new(Code::UnknownOutcome, lost))) {
             Ok(_) => Ok(()),
             Err(error) if error.error == OVERTAKEN => Err(Stop::Again(OVERTAKEN)),
             Err(error) => Err(error.into()),

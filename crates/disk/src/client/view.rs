@@ -1,5 +1,7 @@
 //! Private views of the database, for writes whose statements run away from the writer.
 
+use std::sync::Arc;
+
 use meshrow_model::ApiError;
 use meshrow_store::{Exposure, Workspace};
 
@@ -39,5 +41,6 @@ pub fn show(
         db.tend()?;
     }
     let is_current = db.show(&mut workspace, fleet_state);
+    writer.shared.queue.lock().views = db.views().map(|it| Arc::downgrade(&it)).collect();
     Ok(is_current.map(|it| it.then_some((workspace, exposure.and_then(Result::ok)))))
 }

@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, LazyLock, mpsc};
+use std::sync::{Arc, LazyLock, Weak, mpsc};
 use std::time::{Duration, Instant};
 
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::OriginId;
 use meshrow_core::token::Token;
 use meshrow_core::writer::{self, Schedule};
@@ -66,6 +67,11 @@ impl Work {
     /// Present if its client may withdraw it while it waits.
     pub fn is_taken(&self) -> Option<&AtomicBool> {
         if let (Request::Script(it), _) = self.request()? { Some(&it.is_taken) } else { None }
+    }
+
+    /// Whether it waits for the place of the slow write, which goes in order of arrival.
+    fn awaits_place(&self) -> bool {
+        matches!(self, Self::Slow(..)) || !self.may_pass()
     }
 
     /// Whether it may be tried while a slow write runs. An empty request asks when those have ended.
@@ -166,6 +172,8 @@ pub struct Queue {
     /// The slow write that runs on another thread, and the second that may run beside it.
     pub aside: Option<Write>,
     pub second: Option<Write>,
+    /// What the writes that run on [views](crate::client::view) have seen, until they have committed.
+    pub views: Vec<Weak<FleetState>>,
     pub barricades: Barricades,
     pub gathering: Gathering,
 }
@@ -181,7 +189,7 @@ impl Queue {
         }
     }
 
-    /// If a slow write is over, makes it the next job, and the oldest other slow one the job after.
+    /// If a slow write is over, makes it the next job, and the oldest that waits for its place the job after.
     pub fn look_at_aside(&mut self) {
         if self.schedule.has_first() {
             // The first could not pass a second that is over, and must have its batch to itself.
@@ -201,8 +209,7 @@ impl Queue {
                 self.schedule.hold(Write { work, ..second });
             }
             self.schedule.push_first(write);
-            self.schedule
-                .release_first(|write| matches!(write.work, Work::Slow(..) | Work::Long(..)));
+            self.schedule.release_first(|write| write.work.awaits_place());
             self.schedule.release();
         }
     }

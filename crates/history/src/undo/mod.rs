@@ -2,13 +2,19 @@
 //!
 //! **The aim.** The rows become what the conflict rule gives as if the undone transactions had never
 //! run. There is one exception: an undone insert of a new row stays if a standing update of that row
-//! is stamped before the undo. What undos have written never counts, only what they say of their
+//! is stamped before the undo. Each other undone transaction that wrote the row in that time makes the
+//! time last until its own undo. What undos have written never counts, only what they say of their
 //! targets.
+//!
+//! **The rule above the aim.** An undo keeps every value that a standing transaction wrote. Where the aim
+//! would lose one, the undo is refused, or by force leaves that row as it is.
 //!
 //! [`run`] takes the steps, through a [`Host`] that does all the IO. An `Undoing` is shown every
 //! write that bears on the rows, and keeps a `Trail` for each row. A `Plan` then compares what each
 //! row should be with what it is.
 
+mod kept;
+mod places;
 mod plan;
 mod rewound;
 mod search;

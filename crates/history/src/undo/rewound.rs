@@ -1,10 +1,8 @@
 //! A transaction whose old values take rows back to how it found them.
 
-use std::collections::hash_map::Entry::{Occupied, Vacant};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::mapped::Watch;
 use meshrow_core::rows::Op;
@@ -12,32 +10,9 @@ use meshrow_model::ApiError;
 use meshrow_schema::{Catalog, Table};
 use meshrow_store::{OldRow, OldRows};
 
+use super::places::{Memory, Places};
 use super::{Cells, RowId, row_id};
 use crate::{Held, unreadable};
-
-/// Where each row's records are. Few rows have more than one.
-#[derive(Default)]
-pub(super) struct Places {
-    first: HashMap<RowId, usize>,
-    more: HashMap<RowId, Vec<usize>>,
-}
-
-impl Places {
-    pub fn add(&mut self, row: RowId, at: usize) {
-        match self.first.entry(row) {
-            Occupied(_) => self.more.entry(row).or_default().push(at),
-            Vacant(place) => _ = place.insert(at),
-        }
-    }
-
-    pub fn of(&self, row: &RowId) -> impl Iterator<Item = usize> {
-        self.first.get(row).into_iter().chain(self.more.get(row).into_iter().flatten()).copied()
-    }
-
-    pub fn rows(&self) -> impl ExactSizeIterator<Item = &RowId> {
-        self.first.keys()
-    }
-}
 
 /// What a transaction's old values say of one row.
 #[derive(Clone, Copy, PartialEq)]
@@ -78,12 +53,16 @@ impl Rewound {
         stamp: HlcTimestamp,
         (held, old): (Arc<Held>, Bytes),
         catalog: &Catalog,
+        memory: &mut Memory,
     ) -> Result<Self, ApiError> {
-        let (mut places, _watch) = (Places::default(), Watch::over(&old));
-        for row in OldRows::new(&old) {
-            let row = row.map_err(unreadable)?;
-            row_of(catalog, &row).into_iter().for_each(|id| places.add(id, row.offset));
-        }
+        let _watch = Watch::over(&old);
+        let count = OldRows::new(&old).map_while(Result::ok).count();
+        let places = Places::new((count, memory), |add| {
+            OldRows::new(&old).try_for_each(|row| {
+                let row = row.map_err(unreadable)?;
+                row_of(catalog, &row).map_or(Ok(()), |id| add(id, row.offset))
+            })
+        })?;
         Ok(Self { stamp, held, old, places })
     }
 

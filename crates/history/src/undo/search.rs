@@ -25,10 +25,10 @@ const MAX_SIEVE_BYTES: usize = 1 << 20;
 pub struct Sieve(Bytes);
 
 impl Sieve {
-    pub(super) fn of<'a>(rows: impl ExactSizeIterator<Item = &'a RowId>) -> Self {
+    pub(super) fn of(rows: impl ExactSizeIterator<Item = RowId>) -> Self {
         let mut sieve = vec![0; (2 * rows.len()).clamp(1024, MAX_SIEVE_BYTES)];
         for row in rows {
-            Self::bits(*row, sieve.len()).for_each(|(at, bit)| sieve[at] |= bit);
+            Self::bits(row, sieve.len()).for_each(|(at, bit)| sieve[at] |= bit);
         }
         Self(sieve.into())
     }

@@ -1,25 +1,29 @@
-//! The steps of an undo. Nothing is written before the last, so a failure anywhere is a refusal.
+//! The steps of an undo. Nothing is written before the fourth, so a failure until then is a refusal.
 //!
 //! 1. Every member confirms that it holds all that this node holds, and hands over its own writes.
-//!    So no later write is made without knowing of the target.
+//!    It first waits for its slow writes that began earlier. So no later write is made without knowing
+//!    of the target.
 //! 2. The node plans every row, while writes go on. It plans again the rows that those touch.
 //! 3. It [reserves](meshrow_core::reservation) a stamp, and gets every write that is older.
 //! 4. It plans the last few rows again, and commits under that stamp, even if no row changes.
+//! 5. If it has deleted rows, it takes step 1 again, and lists the updates that came too late for them.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 use meshrow_core::reservation::{Answer, Basis};
+use meshrow_core::rows::Op;
 use meshrow_core::txn::{Txn, Undo};
 use meshrow_model::{ApiError, Code, LeftAlone, TableChanges};
 use meshrow_schema::Catalog;
 
-use super::plan::Plan;
+use super::plan::{Hindrance, Plan};
 use super::undoing::Undoing;
-use super::{Round, Rows, Seen, Sieve};
+use super::{Round, Rows, Seen, Sieve, for_each_row};
 use crate::{Entry, Held, Role, Span, Spans};
 
 /// How often it begins, if something keeps spoiling its plan.
@@ -217,6 +221,7 @@ async fn attempt(
         object(what, "takes that for an edit")?;
     }
     outcome.notes.extend((!search.unknown.is_empty()).then(|| host.explain(&search.unknown)));
+    let mut forced_rows = objections(&plan, request.force)?;
 
     if request.apply {
         host.stage(round).await?;
@@ -256,7 +261,9 @@ async fn attempt(
             }
             outcome.notes.push("a member started or left while it ran: run it again".into());
         }
+        forced_rows = objections(&plan, request.force)?;
         let is_exact = outcome.absent.is_empty()
+            && forced_rows.is_empty()
             && search.unknown.is_empty()
             && basis.runs == began.runs
             && answers.iter().all(is_same_run);
@@ -267,9 +274,80 @@ async fn attempt(
         })
         .await?;
         outcome.written = Some(stamp);
+        if plan.has_deletes() {
+            outcome
+                .notes
+                .extend(look_back(host, (&undoing, &mut plan), stamp, &outcome.absent).await);
+        }
     }
+    outcome.notes.extend(forced_rows);
+    let ended = plan.hindered_by(Hindrance::EndedLease);
+    outcome.notes.extend(ended.map(|rows| format!("left out, since the lease has ended: {rows}")));
     (outcome.tables, outcome.left_rows, outcome.left) = plan.summary(&undoing.catalog);
     Ok(outcome)
+}
+
+/// Refuses a plan that leaves rows alone which an exact undo would write. With `force`, it gives notes on them.
+fn objections(plan: &Plan, force: bool) -> Result<Vec<String>, ApiError> {
+    let kinds = [
+        (Hindrance::Write, Code::Conflict, "an exact undo would lose what others have written to"),
+        (
+            Hindrance::OthersLease,
+            Code::Constraint,
+            "FOREIGN KEY constraint failed: only the node that holds the lease may insert",
+        ),
+    ];
+    let mut notes = Vec::new();
+    for (hindrance, code, what) in kinds {
+        let Some(rows) = plan.hindered_by(hindrance) else { continue };
+        if !force {
+            let error = format!(
+                "{what} {rows}. With force, the undo lists such rows, and leaves them alone"
+            );
+            return Err(ApiError::new(code, error));
+        }
+        notes.push(format!("{what} {rows}, so such rows are left alone"));
+    }
+    Ok(notes)
+}
+
+/// Step 5, for the members that the `undo` has not `passed`. Gives notes on what it finds.
+async fn look_back(
+    host: &mut impl Host,
+    (undoing, plan): (&Undoing, &mut Plan),
+    undo: HlcTimestamp,
+    passed: &[Absent],
+) -> Vec<String> {
+    let mut silent = host.meet(passed).await;
+    silent.retain(|it| !passed.contains(it));
+    // Each row's latest update, until another transaction inserts or deletes that row.
+    let mut late = HashMap::default();
+    let read = host.news(&mut |txn| {
+        for Seen { stamp, effects, .. } in Seen::of(txn).filter(|it| it.stamp != undo) {
+            for_each_row(&undoing.catalog, &effects, |row, _, effect| {
+                if plan.deletes(undoing, &row) {
+                    let latest = late.entry(row).or_insert(Some(stamp));
+                    *latest = latest.filter(|_| effect.op == Op::Update).map(|it| stamp.max(it));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    });
+    for (row, update) in late {
+        update.into_iter().for_each(|by| plan.list_late(undoing, &row, by));
+    }
+    let lost = plan.hindered_by(Hindrance::LateUpdate).map(|rows| {
+        format!(
+            "deleted, and updated by a node that had yet to hear of that: {rows}. To keep those \
+             updates, undo {undo}, and then run this undo again"
+        )
+    });
+    let unknown = (read.is_err() || !silent.is_empty()).then(|| {
+        let who = if read.is_err() { "other nodes".into() } else { host.name(&silent) };
+        format!("it is not known whether {who} updated the deleted rows in the last moment")
+    });
+    lost.into_iter().chain(unknown).collect()
 }
 
 const COMPARES: &str =

@@ -44,7 +44,7 @@ pub(super) struct Writes {
 
 #[derive(Clone, Default)]
 pub(super) struct Trail {
-    standing: Writes,
+    pub standing: Writes,
     /// Standing updates. Of those between the same two `bounds`, one does for all.
     edits: Vec<HlcTimestamp>,
     /// The effects of each undone transaction, but only of one that began by inserting the row.
@@ -149,13 +149,19 @@ impl Trail {
     ) -> (Writes, Vec<(HlcTimestamp, HlcTimestamp)>) {
         let (mut writes, mut spared) = (self.standing, Vec::new());
         let standing = writes.winner().map(|it| it.stamp.time);
+        let mut all_undone = Vec::from_iter(self.undone.iter().map(|it| it.0));
+        all_undone.sort_unstable();
         for (stamp, effects) in self.undone {
             // An edit is not lost if the row of a concurrent insert comes back with it.
             if effects.first().is_some_and(|it| standing > Some(beaten_until(stamp, it.knew))) {
                 continue;
             }
             let last = effects.iter().rfind(|it| it.op != Op::Update);
-            let edits = self.edits.iter().filter(|it| (stamp..undone_at(stamp)).contains(it));
+            // Another undone transaction may have kept the row there, for clients to edit, until its own undo.
+            let until = all_undone.iter().fold(stamp, |until, other| {
+                if (stamp..=until).contains(other) { until.max(undone_at(*other)) } else { until }
+            });
+            let edits = self.edits.iter().filter(|it| (stamp..until).contains(it));
             if let Some(edit) = edits.max().filter(|_| last.is_some_and(|it| it.op == Op::Insert)) {
                 effects.iter().for_each(|effect| writes.add(stamp, table, effect));
                 spared.push((stamp, *edit));

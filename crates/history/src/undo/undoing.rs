@@ -16,21 +16,26 @@ use meshrow_core::rows::{ColumnId, DecodeError, Effect, EffectReader, Op, put_al
 use meshrow_core::txn::Undo;
 use meshrow_model::{ApiError, Code};
 use meshrow_schema::{Catalog, Fit, Table};
-use meshrow_store::{OldRows, Spool, budget};
+use meshrow_store::{OldRows, Spool};
 
-use super::rewound::{Finding, Places, Rewound};
+use super::kept::{self, Own};
+use super::places::{Memory, Places};
+use super::rewound::{Finding, Rewound};
 use super::trail::{Trail, Writes};
 use super::{Cells, RowId, Rows, Seen, Sieve, for_each_row};
 use crate::{Entry, Held, Role, Span, Spans, unreadable};
 
 /// Stands for the stamp of the undo that is being planned, which is later than all that it is shown.
 const LAST: HlcTimestamp = HlcTimestamp { time: Micros::MAX, origin: OriginId(0) };
+/// About what a trail takes for an effect, besides its values.
+const EFFECT_BYTES: usize = 256;
 
 pub(super) struct Undoing {
     pub catalog: Arc<Catalog>,
     /// The target's effects, each encoded alone.
     pub effects: Bytes,
     pub places: Places,
+    pub memory: Memory,
     span: Span,
     /// Whether the target is to stand.
     stands: bool,
@@ -63,6 +68,8 @@ pub(super) struct Aim {
     pub row: Option<Cells>,
     /// Some columns, or none for the whole row, that another transaction decides.
     pub left: Option<(Vec<ColumnId>, Option<HlcTimestamp>)>,
+    /// A standing write that would be lost by it.
+    pub loses: Option<HlcTimestamp>,
 }
 
 impl Undoing {
@@ -80,18 +87,25 @@ impl Undoing {
             );
             return Err(ApiError::new(Code::TokenExpired, error));
         };
-        let target = Rewound::new(entry.stamp, (entry.source.held.clone(), old), &catalog)?;
-        let (mut spool, mut places) = (Spool::new(dir), Places::default());
-        for_each_row(&catalog, &entry.rows, |row, _, effect| {
-            places.add(row, spool.len());
-            spool.append(|out| put_alone(out, effect)).map_err(unreadable)?;
-            budget::check(0)
+        let (mut spool, mut memory) = (Spool::new(dir), Memory::default());
+        let (held, mut effects, mut count) =
+            (entry.source.held.clone(), EffectReader::new(&entry.rows), 0);
+        while effects.read().map_err(unreadable)?.is_some() {
+            count += 1;
+        }
+        let target = Rewound::new(entry.stamp, (held, old), &catalog, &mut memory)?;
+        let places = Places::new((count, &mut memory), |add| {
+            for_each_row(&catalog, &entry.rows, |row, _, effect| {
+                add(row, spool.len())?;
+                spool.append(|out| put_alone(out, effect)).map_err(unreadable)
+            })
         })?;
         Ok(Self {
             misfit: misfit(entry, &target.old, &catalog)?,
             catalog,
             effects: spool.finish().map_err(unreadable)?,
             places,
+            memory,
             span: entry.span(),
             stands,
             target,
@@ -148,7 +162,7 @@ impl Undoing {
     }
 
     pub fn recall(&mut self, stamp: HlcTimestamp, held: Held, old: Bytes) -> Result<(), ApiError> {
-        let rewound = Rewound::new(stamp, (held.into(), old), &self.catalog)?;
+        let rewound = Rewound::new(stamp, (held.into(), old), &self.catalog, &mut self.memory)?;
         self.older.insert(stamp, (rewound, HashMap::default()));
         (self.floor, self.is_stale) = (self.floor.min(stamp.time - 1), true);
         Ok(())
@@ -190,6 +204,12 @@ impl Undoing {
                 return Ok(());
             }
             is_related = true;
+            if !self.trails.contains_key(&row) {
+                // A full map doubles.
+                let more =
+                    if self.trails.len() < self.trails.capacity() { 0 } else { self.trails.len() };
+                self.memory.take(3 * more * size_of::<(RowId, Trail)>() + EFFECT_BYTES)?;
+            }
             let trail = self.trails.entry(row).or_default();
             match undo.is_none_or(|it| it.1.stands) {
                 true => trail.add(stamp, (table, effect), &self.bounds),
@@ -199,7 +219,8 @@ impl Undoing {
                 findings.insert(row, Finding::then(findings.get(&row).copied(), effect.op));
             }
             self.touched.iter_mut().for_each(|rows| _ = rows.insert(row));
-            budget::check(0)
+            // It has the values already, and may have dropped older ones for them.
+            self.memory.take(0)
         })?;
         if is_related {
             self.related.extend(undo.map(|_| stamp));
@@ -234,13 +255,19 @@ impl Undoing {
                 base = older.rewind(row, *finding, base)?;
             }
         }
-        let aim = self.merge(row, (&own, (!self.stands).then_some(LAST)), (&found, &base), rows)?;
-        if !has_gaps {
-            return Ok(aim);
+        let mut aim =
+            self.merge(row, (&own, (!self.stands).then_some(LAST)), (&found, &base), rows)?;
+        if has_gaps {
+            let undone_at = self.latest_undo(self.target.stamp).filter(|it| !it.1.stands);
+            let explained =
+                self.merge(row, (&own, undone_at.map(|it| it.0)), (&found, &base), rows)?;
+            aim = aim.sparing(now, &explained.row);
         }
-        let undone_at = self.latest_undo(self.target.stamp).filter(|it| !it.1.stands);
-        let explained = self.merge(row, (&own, undone_at.map(|it| it.0)), (&found, &base), rows)?;
-        Ok(aim.sparing(now, &explained.row))
+        let own = Own { stamp: self.target.stamp, effects: &own, stands: self.stands };
+        let loses = self.trails.get(row.0).zip(now.as_ref()).and_then(|(trail, now)| {
+            kept::endangered(&trail.standing, own, (now, aim.row.as_ref()))
+        });
+        Ok(Aim { loses, ..aim })
     }
 
     /// Merges the window's writes over `base`, with the target's `own` unless it is undone. What
@@ -282,7 +309,7 @@ impl Undoing {
             None if row.is_some() => edited_columns((&writes, since), (target, own), found),
             None => None,
         };
-        Ok(Aim { row, left })
+        Ok(Aim { row, left, loses: None })
     }
 }
 
@@ -303,6 +330,11 @@ fn edited_columns(
 }
 
 impl Aim {
+    /// Leaves the whole row alone, `by` reason of that write.
+    pub fn as_it_is(now: &Option<Cells>, by: Option<HlcTimestamp>) -> Self {
+        Self { row: now.clone(), left: Some((Vec::new(), by)), loses: None }
+    }
+
     /// Leaves as it is `now` whatever differs from the row that the known writes have `explained`.
     fn sparing(self, now: &Option<Cells>, explained: &Option<Cells>) -> Self {
         match (self.row, now, explained) {
@@ -315,9 +347,9 @@ impl Aim {
                     );
                 }
                 let left = (by.is_some() || !columns.is_empty()).then_some((columns, by));
-                Self { row: Some(row), left }
+                Self { row: Some(row), left, loses: None }
             }
-            _ => Self { row: now.clone(), left: Some((Vec::new(), None)) },
+            _ => Self::as_it_is(now, None),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Lets the real steps of an undo run on a node of the [`World`], which goes on at each pause.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::rc::Rc;
@@ -29,6 +29,8 @@ pub struct TestHost {
     pub asked: (HlcTimestamp, bool),
     pub read: usize,
     pub staged: BTreeMap<Vec<Value>, Effect>,
+    /// Whether some write was not to be found, so that force had to go by values.
+    pub has_met_gap: Cell<bool>,
 }
 
 async fn pause() {
@@ -168,6 +170,7 @@ impl Host for TestHost {
     }
 
     fn explain(&self, _: &Spans) -> String {
+        self.has_met_gap.set(true);
         "a gap".into()
     }
 
@@ -226,8 +229,14 @@ impl Host for TestHost {
             world.count("commits overtaken");
             return Err(Stop::Again("it was overtaken"));
         }
-        node.commit(stamp, self.staged.values().cloned().collect(), Some((head, &basis.writes)));
         world.asked.insert(self.asked.0, (stamp, self.asked.1));
+        if !self.has_met_gap.get() {
+            self.staged
+                .values()
+                .for_each(|it| world.assert_keeps_standing_writes(self.at, head, it));
+        }
+        let effects = self.staged.values().cloned().collect();
+        world.nodes[self.at].commit(stamp, effects, Some((head, &basis.writes)));
         world.count(if self.asked.1 { "undos of undos" } else { "undos" });
         Ok(())
     }

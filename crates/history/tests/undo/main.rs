@@ -64,6 +64,14 @@ const ACTS: [(Act, f32); 14] = [
 /// See [`node::Write`].
 const WAYS: [&str; 12] = ["a", "a", "z", "z", "u", "u", "d", "d", "d", "di", "ad", "diz"];
 
+/// Words of the notes on a standing write that the aim would lose, and on an update that came too late.
+const LOSES: &str = "would lose what others have written";
+const LATE: &str = "had yet to hear";
+
+fn has_note(done: &Outcome, words: &str) -> bool {
+    done.notes.iter().any(|it| it.contains(words))
+}
+
 struct History {
     world: Rc<RefCell<World>>,
     running: [Option<Running>; NODES],
@@ -83,8 +91,8 @@ impl History {
         let node = &self.world.borrow().nodes[at];
         let (target, origins) = (node.history[&asked.0].clone(), node.origins.clone());
         let request = Request { target, stands: asked.1, origins, apply: true, force, skip: 0 };
-        let mut host =
-            TestHost { world: self.world.clone(), at, asked, read: 0, staged: [].into() };
+        let (world, (read, staged, has_met_gap)) = (self.world.clone(), Default::default());
+        let mut host = TestHost { world, at, asked, read, staged, has_met_gap };
         self.running[at] = Some(Box::pin(async move { undo::run(&mut host, &request).await }));
     }
 
@@ -97,11 +105,15 @@ impl History {
         self.running[at] = None;
         let what = match &outcome {
             Ok(Outcome { written: None, .. }) => "repeats that wrote nothing",
+            Ok(done) if has_note(done, LATE) => "late updates listed",
+            Ok(done) if has_note(done, LOSES) => "forced past standing writes",
+            Ok(done) if has_note(done, "in the last moment") => "members silent afterwards",
             Ok(done) if done.absent.is_empty() && done.notes.is_empty() => return Some(outcome),
             Ok(_) => "forced",
             Err(error) if error.error.contains("absent members") => "refused for members",
             Err(error) if error.error.contains("a gap") => "refused for gaps",
             Err(error) if error.error.contains("no longer fits") => "refused for the schema",
+            Err(error) if error.error.contains(LOSES) => "refused for standing writes",
             Err(error) if error.code == Code::Overloaded => "given up",
             Err(error) => panic!("{error}"),
         };
@@ -213,11 +225,14 @@ impl History {
             asked.into_iter().take(if self.forces { usize::MAX } else { 0 })
         {
             let at = self.world.borrow().nodes.iter().position(|it| it.told.contains_key(&target));
-            // Only a dropped column needs force now.
+            // Only a dropped column or a standing write needs force now.
             let done = self.undo_now(at.unwrap(), (target, stands), true).unwrap();
-            assert!(
-                done.absent.is_empty() && done.notes.iter().all(|it| it.contains("no longer fits"))
-            );
+            let is_expected =
+                |note: &String| note.contains("no longer fits") || note.contains(LOSES);
+            assert!(done.absent.is_empty() && done.notes.iter().all(is_expected));
+            let whole =
+                done.left.iter().filter(|it| it.columns.is_empty() && has_note(&done, LOSES));
+            self.world.borrow_mut().kept.extend(whole.filter_map(|it| it.key[0].as_i64()));
         }
         let world = &mut *self.world.borrow_mut();
         world.gossip();
@@ -264,10 +279,19 @@ fn sweep(forces: bool, must_happen: &[&str]) {
 
 #[test]
 fn an_undo_is_exact_or_refused() {
-    sweep(false, &["refused for gaps", "refused for the schema", "repeats that wrote nothing"]);
+    sweep(
+        false,
+        &[
+            "refused for gaps",
+            "refused for the schema",
+            "repeats that wrote nothing",
+            "refused for standing writes",
+            "late updates listed",
+        ],
+    );
 }
 
 #[test]
 fn forced_undos_become_exact_when_they_are_run_again_in_any_order() {
-    sweep(true, &["forced"]);
+    sweep(true, &["forced", "forced past standing writes"]);
 }

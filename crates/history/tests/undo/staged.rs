@@ -3,9 +3,9 @@
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::writer::ANSWER_TIME;
 
-use crate::History;
 use crate::node::Node;
 use crate::world::World;
+use crate::{History, LATE, LOSES, has_note};
 
 impl History {
     /// Row 0 is on every node.
@@ -86,7 +86,11 @@ fn an_update_that_missed_the_undo_of_an_insert_fares_as_if_it_had_missed_a_plain
         let mistake = history.write(0, 1, "i");
         history.with(World::gossip);
         let removal = match is_undo {
-            true => history.undo_now(0, (mistake, false), false).unwrap().written.unwrap(),
+            true => {
+                history.begin_undo(0, (mistake, false), false);
+                history.advance_until(0, |it| it.asked.contains_key(&mistake));
+                history.with(|it| it.asked[&mistake].0)
+            }
             false => history.write(0, 1, "d"),
         };
         let inserted = history.with(rows).remove(1);
@@ -103,6 +107,61 @@ fn an_update_that_missed_the_undo_of_an_insert_fares_as_if_it_had_missed_a_plain
         assert_eq!(history.with(rows), vec![updated; 4]);
         history.finish().unwrap();
     }
+}
+
+#[test]
+fn an_update_beside_the_undo_of_an_insert_is_kept_or_listed_at_whichever_moment_it_is_made() {
+    let mut listed = 0;
+    for pauses in 0.. {
+        let mut history = History::with_a_row();
+        let mistake = history.write(0, 1, "i");
+        history.with(World::gossip);
+        history.begin_undo(0, (mistake, false), false);
+        let early = (0..pauses).find_map(|_| history.advance(0));
+        if history.with(|it| it.nodes[3].row(&[1.into()]).is_none()) {
+            break;
+        }
+        let edit = history.write(3, 1, "a").to_string();
+        let rest = || std::iter::repeat_with(|| history.advance(0)).flatten().next();
+        let done = early.or_else(rest).unwrap().unwrap();
+        history.with(World::gossip);
+        assert_eq!(done.left.first().and_then(|it| it.written_by.as_ref()), Some(&edit));
+        let is_gone = history.with(|it| it.nodes[0].row(&[1.into()]).is_none());
+        assert_eq!(has_note(&done, LATE), is_gone);
+        listed += usize::from(is_gone);
+        history.finish().unwrap();
+    }
+    assert!(listed > 0);
+}
+
+#[test]
+fn the_row_of_an_undone_insert_stays_for_an_edit_that_was_made_while_another_mistake_kept_it() {
+    for way in ["z", "di"] {
+        let mut history = History::with_a_row();
+        let mistakes = [history.write(0, 1, "i"), history.write(0, 1, way)];
+        history.undo_now(0, (mistakes[0], false), false).unwrap();
+        let edit = history.write(0, 1, "a");
+        let edited = history.with(|it| it.nodes[0].row(&[1.into()])).unwrap();
+        history.undo_now(0, (mistakes[1], false), false).unwrap();
+        let row = history.with(|it| it.nodes[0].row(&[1.into()])).expect("the row stays");
+        assert_eq!(row.values().nth(1), edited.values().nth(1));
+        // With that edit undone too, nothing keeps the row.
+        history.undo_now(0, (edit, false), false).unwrap();
+        assert_eq!(history.with(|it| it.nodes[0].row(&[1.into()])), None);
+        history.finish().unwrap();
+    }
+}
+
+#[test]
+fn a_delete_does_not_count_again_for_a_row_that_has_been_edited_since_its_undo() {
+    let mut history = History::with_a_row();
+    let delete = history.write(0, 0, "d");
+    history.undo_now(0, (delete, false), false).unwrap();
+    let edit = history.write(0, 0, "a").to_string();
+    let error = history.undo_now(0, (delete, true), false).unwrap_err();
+    assert!(error.error.contains(LOSES), "{error}");
+    let done = history.undo_now(0, (delete, true), true).unwrap();
+    assert!(done.tables.is_empty() && done.left[0].written_by == Some(edit), "{done:?}");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use fastrand::Rng;
 use meshrow_core::control::{Admission, Candidate, Control, Decree};
 use meshrow_core::ids::{FleetId, HlcTimestamp, MemberId, Micros};
 use meshrow_core::rows::{Effect, Knew, Op, RowVersions, Value, oracle};
+use meshrow_core::txn::Undo;
 use meshrow_core::writer::Storage;
 use meshrow_history::Entry;
 use meshrow_history::undo::Cells;
@@ -26,6 +27,8 @@ pub struct World {
     pub patience: u32,
     /// For each target, the stamp of its latest undo, and whether it stands since.
     pub asked: BTreeMap<HlcTimestamp, (HlcTimestamp, bool)>,
+    /// The rows that the last, forced undos have left alone, since they would have lost a standing write.
+    pub kept: BTreeSet<i64>,
     decrees: u64,
     pub counts: Counts,
 }
@@ -46,9 +49,9 @@ impl World {
             }
         };
         let decree = Decree::Admit(nodes[1..].iter().map(admission).collect());
-        let (cut_off, asked, counts) = Default::default();
+        let (cut_off, asked, kept, counts) = Default::default();
         let (members, patience) = ((0..NODES).collect(), rng.choice([1, 4]).unwrap());
-        let mut world = Self { nodes, members, cut_off, patience, asked, decrees: 0, counts };
+        let mut world = Self { nodes, members, cut_off, patience, asked, kept, decrees: 0, counts };
         assert!(world.decree(0, decree));
         world.gossip();
         world.nodes[1..].iter_mut().for_each(Node::start);
@@ -150,6 +153,14 @@ impl World {
             let mut within = all.range(after..before).filter(|it| undone_at(it.0).is_none());
             within.any(|it| it.1.iter().any(|it| it.op == Op::Update))
         };
+        // The row of an undone insert may be there until every undone transaction that found it is undone.
+        let stays_until = |insert: HlcTimestamp, mut until: HlcTimestamp| loop {
+            let writers = all.range(insert..until).filter(|it| !it.1.is_empty());
+            match writers.filter_map(|it| undone_at(it.0)).max() {
+                Some(later) if later > until => until = later,
+                _ => break until,
+            }
+        };
         let mut standing = RowVersions::default();
         for (stamp, effects) in all.iter().filter(|it| undone_at(it.0).is_none()) {
             for &&Effect { op, knew, .. } in effects.iter().filter(|it| it.op != Op::Update) {
@@ -169,7 +180,9 @@ impl World {
             let adds_row =
                 [effects.first(), last].iter().all(|it| it.is_some_and(|it| it.op == Op::Insert));
             undone_at(stamp).is_none_or(|undo| {
-                adds_row && !has_rival(effects[0]) && is_edited_within(**stamp, undo)
+                adds_row
+                    && !has_rival(effects[0])
+                    && is_edited_within(**stamp, stays_until(**stamp, undo))
             })
         });
         let history =
@@ -178,23 +191,55 @@ impl World {
         oracle::rows(history.into_iter()).into_values().next().map(|it| shown(table, &key[0], &it))
     }
 
+    /// The rule above the specification, for an effect that a node is about to commit in an undo. It goes by that
+    /// node's own record of whose value each cell has.
+    pub fn assert_keeps_standing_writes(&self, at: usize, undo: Undo, effect: &Effect) {
+        let (node, key) = (&self.nodes[at], (effect.table, effect.key.clone()));
+        let Some(versions) = node.tables.versions.get(&key).filter(|it| it.life.live) else {
+            return;
+        };
+        let undos = BTreeMap::from_iter(node.held.iter().map(|it| (it.stamp(), it.undo())));
+        let mut standing = BTreeMap::from_iter(self.nodes.iter().flat_map(|it| &it.told));
+        standing.retain(|stamp, _| {
+            let latest = undos.values().flatten().chain([&undo]).rfind(|it| it.target == **stamp);
+            undos.contains_key(stamp) && latest.is_none_or(|it| it.stands)
+        });
+        for column in node.table().columns.iter().map(|it| it.id) {
+            let update = versions.assigned.iter().find(|it| it.0 == column).map(|it| it.1);
+            let written = versions.life.since.max(update.unwrap_or_default());
+            let writes = |it: &Effect| {
+                it.key == effect.key && (it.op != Op::Update || it.columns().any(|id| id == column))
+            };
+            let last = standing.iter().rfind(|it| it.1.iter().any(writes));
+            let is_lost = writes(effect) && last.is_some_and(|it| **it.0 == written);
+            assert!(!is_lost, "{effect:?} loses {written}:\n{}", self.story(&effect.key));
+        }
+    }
+
+    fn story(&self, key: &[Value]) -> String {
+        let told = BTreeMap::from_iter(self.nodes.iter().flat_map(|it| &it.history));
+        let lines = told.values().map(|it| {
+            let effects = meshrow_core::rows::decode(&it.rows).unwrap();
+            let effects = effects.iter().filter(|it| it.key == key);
+            let effects = Vec::from_iter(effects.map(|it| (it.op, it.knew, &it.cells)));
+            format!("{} {:?} {effects:?}\n", it.stamp, it.source.role)
+        });
+        lines.collect()
+    }
+
     /// Call it once all is delivered.
     pub fn check(&self) -> Result<(), String> {
-        for (key, at) in
-            (0..2).flat_map(|key| self.members.iter().map(move |at| ([key.into()], at)))
-        {
-            let (row, right) = (self.nodes[*at].row(&key), self.specified(&key));
+        for (id, at) in (0..2).flat_map(|id| self.members.iter().map(move |at| (id, at))) {
+            let key = [id.into()];
+            let right = match self.kept.contains(&id) {
+                true => self.nodes[self.members[0]].row(&key),
+                false => self.specified(&key),
+            };
+            let row = self.nodes[*at].row(&key);
             if row != right {
-                let told = BTreeMap::from_iter(self.nodes.iter().flat_map(|it| &it.history));
-                let lines = told.values().map(|it| {
-                    let effects = meshrow_core::rows::decode(&it.rows).unwrap();
-                    let effects = effects.iter().filter(|it| it.key == key);
-                    let effects = Vec::from_iter(effects.map(|it| (it.op, it.knew, &it.cells)));
-                    format!("{} {:?} {effects:?}\n", it.stamp, it.source.role)
-                });
                 return Err(format!(
                     "node {at} has {row:?}, and not {right:?}:\n{}",
-                    String::from_iter(lines)
+                    self.story(&key)
                 ));
             }
         }

@@ -3,6 +3,7 @@
 mod bundles;
 mod faults;
 mod feed;
+mod keeping;
 mod listing;
 mod losers;
 mod repeats;

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use rustix::process::{Signal, kill_process};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{assert_prints, command, each, force, history, repeat, stamp, undo};
 use crate::damage::write_until_the_log_is_cut;
@@ -15,6 +15,16 @@ use crate::process::Process;
 
 fn await_answers(node: &Http) {
     eventually("all answer", || history(node, "limit=1")["unasked"] == json!([]));
+}
+
+/// Repeats an undo that would delete an edited row, and so needs force.
+fn repeat_past_edits(node: &Http, token: &str) -> Value {
+    eventually("the members have answered", || {
+        let reply = undo(node, token);
+        reply.refused(409, "conflict", "With force");
+        reply.body.contains("would lose what others have written to row (")
+    });
+    force(node, token).ok()
 }
 
 #[test]
@@ -61,10 +71,10 @@ fn repeats_put_back_the_edits_of_members_that_return_one_after_the_other() {
 }
 
 #[test]
-fn a_repeat_deletes_and_lists_a_row_that_an_absent_member_had_deleted_though_it_was_edited_since() {
+fn a_repeat_keeps_the_edited_rows_that_an_absent_member_had_deleted() {
     let fleet = TestFleet::up(4, 1);
     let (node, editor) = (fleet.n(0), fleet.n(3));
-    node.write("INSERT INTO items VALUES (1, 'old'), (2, 'old')").ok();
+    node.write("INSERT INTO items VALUES (1, 'old'), (2, 'old'), (3, 'old')").ok();
     fleet.converge();
     fleet.partition("n2").and_then(|_| fleet.partition("n1")).unwrap();
     fleet.n(1).write("DELETE FROM items").ok();
@@ -76,12 +86,12 @@ fn a_repeat_deletes_and_lists_a_row_that_an_absent_member_had_deleted_though_it_
         let edit = || editor.write("UPDATE items SET value = 'edited' WHERE id = 1").ok();
         eventually("it is edited", || (0..100).any(|_| edit()["results"][0]["rows_affected"] == 1));
     });
-    fleet.n(2).write("UPDATE items SET value = 'later'").ok();
+    fleet.n(2).write("UPDATE items SET value = 'later' WHERE id = 2").ok();
     fleet.heal().unwrap();
     fleet.converge();
-    let reply = repeat(&node, &token, 0);
-    assert_eq!(node.rows("SELECT * FROM items"), json!([]), "{reply}");
-    assert_eq!(each(&reply["left"], "key"), json!([[1], [2]]), "{reply}");
+    let reply = repeat_past_edits(&node, &token);
+    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "edited"], [2, "later"]]), "{reply}");
+    assert_eq!(each(&reply["left"], "key"), json!([[1], [2], [3]]), "{reply}");
 }
 
 #[test]
@@ -259,12 +269,12 @@ fn undos_that_wait_their_turn_are_refused_together_once_their_origin_is_silent()
 }
 
 #[test]
-fn a_repeat_deletes_a_row_again_whose_old_copy_another_absent_member_updated_later() {
+fn a_repeat_keeps_and_lists_a_row_whose_old_copy_another_absent_member_updated_later() {
     repeat_after_a_delete_and_an_update(|_| {});
 }
 
 #[test]
-fn a_repeat_deletes_a_row_again_whose_updater_has_lost_its_history() {
+fn a_repeat_keeps_and_lists_a_row_whose_updater_has_lost_its_history() {
     repeat_after_a_delete_and_an_update(lose_history_of_n2);
 }
 
@@ -306,6 +316,6 @@ fn repeat_after_a_delete_and_an_update(meanwhile: fn(&TestFleet)) {
     let (fleet, token) = with_an_undo_beside_a_delete_and_an_update();
     let node = fleet.n(0);
     meanwhile(&fleet);
-    repeat(&node, &token, 0);
-    assert_eq!(node.rows("SELECT * FROM items"), json!([]), "the row stays revived");
+    assert_eq!(each(&repeat_past_edits(&node, &token)["left"], "key"), json!([[1]]));
+    assert_eq!(node.rows("SELECT * FROM items"), json!([[1, "edited"]]));
 }

@@ -15,6 +15,7 @@ use meshrow_store::{Caller, refused};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
+use super::CATCH_UP_TIME;
 use super::questions::{Failure, Holder, Question};
 use super::undo_host::UndoHost;
 use crate::node::acknowledge::Saved;
@@ -39,9 +40,14 @@ fn stamp_in(token: &Option<String>) -> Option<HlcTimestamp> {
     token.as_ref()?.parse::<Token>().ok()?.write
 }
 
-/// An undo stands on all that it has read, and a repeat on the undo that it found.
+/// The undo that was written, or else the one that a repeat found.
+fn stamp_of(undo: &Undo) -> Option<HlcTimestamp> {
+    stamp_in(&undo.token).or(stamp_in(&undo.already_undone))
+}
+
+/// An undo stands on all that it has read.
 fn saved_by(undo: &Undo) -> Saved<'static> {
-    Saved::Everything(stamp_in(&undo.token).or(stamp_in(&undo.already_undone)))
+    Saved::Everything(stamp_of(undo))
 }
 
 fn unanswered(code: Code, holder: &Holder, why: impl Display) -> ApiError {
@@ -86,6 +92,12 @@ impl Node {
                 return Err(unanswered(code, &holder, why));
             }
         };
+        // A node shows every write that it has confirmed.
+        let written = stamp_of(&undo).filter(|_| apply).map(Token::from);
+        if self.wait_for(written.as_slice(), Some(CATCH_UP_TIME)).await.is_err() {
+            let why = "its result has yet to reach this node";
+            return Err(unanswered(Code::UnknownOutcome, &holder, why));
+        }
         // The node that made the write need not be strict, though this one is.
         if let Some(pending) = pending.filter(|it| it.is_strict()) {
             let unasked = self.catch_up_with(std::slice::from_ref(&holder)).await;

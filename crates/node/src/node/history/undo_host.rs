@@ -29,6 +29,7 @@ use super::CATCH_UP_TIME;
 use super::questions::{Holder, Question};
 use crate::Node;
 use crate::node::status::by_name;
+use crate::node::unblock;
 
 /// A search can be a megabyte long, so only this many are sent at once.
 const SEARCHES_AT_ONCE: usize = 16;
@@ -74,7 +75,11 @@ impl Node {
     pub(super) async fn answer_undo(&self, token: &str, wait: Duration) -> Result<Met, ApiError> {
         let (disk, token) = (&self.0.disk, token.parse::<Token>().map_err(unreadable)?);
         self.readers()?;
-        self.wait_for(&[token], Some(wait)).await?;
+        self.wait_for(std::slice::from_ref(&token), Some(wait)).await?;
+        // A marker's token has no position. A slow write need not know of that, since it is stamped at its commit.
+        if token.found.is_some() {
+            self.await_older_writes(&token, wait).await?;
+        }
         let member = self.0.engine.inspect(|running| running.member).await;
         let (member, mut answer) = (member.ok_or_else(|| self.not_ready())?, None);
         until(wait, || {
@@ -84,6 +89,19 @@ impl Node {
         .await;
         let error = || ApiError::new(Code::NotReady, "it waits for a vote on its schema change");
         Ok((answer.ok_or_else(error)?, disk.history().origins()))
+    }
+
+    /// Waits for the slow writes that do not see all that the token covers.
+    async fn await_older_writes(&self, token: &Token, wait: Duration) -> Result<(), ApiError> {
+        let began = Instant::now();
+        while began.elapsed() <= wait {
+            let (disk, token) = (self.0.disk.clone(), token.clone());
+            if !unblock(move || disk.has_older_view(token)).await? {
+                return Ok(());
+            }
+            sleep(LOOK_EVERY.max(began.elapsed() / 16)).await;
+        }
+        Err(ApiError::new(Code::NotReady, "it is still running a slow transaction"))
     }
 }
 

@@ -1,0 +1,11 @@
+# Running a forced undo again deleted an edited row
+
+**Found by** a review of what the manual called limits, by a model.
+
+**How it showed.** A forced undo restored a row that an absent member had deleted. A client edited it. The repeat that the manual advises deleted it with the edit.
+
+**Cause.** The repeat aimed only at the rows as they would be without the mistake, where the edit finds no row.
+
+**Fix.** [The repeat is refused](../undo-keeps-what-stands.md), and with force it keeps and lists that row.
+
+**Test.** `a_repeat_keeps_the_edited_rows_that_an_absent_member_had_deleted` in `crates/meshrow/tests/node/history/repeats.rs`.

@@ -431,7 +431,7 @@ impl<'a> Batch<'a> {
                     self.evaluated.1 += has_one - (db.count_evaluated() - held);
                     ran
                 };
-                match run_own(self.room, db, run) {
+                match run_own(self.room, db, run).map_err(|error| db.admit_refusal(error)) {
                     Err(meshrow_store::Error::Slow) => {
                         self.publisher.await_shown()?;
                         return Ok(self.set_aside(
@@ -454,6 +454,7 @@ impl<'a> Batch<'a> {
                 (again, (outcome, self.cost_aside)) = (aside.again(Work::Long), aside.finish());
                 let local =
                     outcome.and_then(|(local, shadowed)| self.take_in(local, shadowed, stamp));
+                let local = local.map_err(|error| self.replica.db.admit_refusal(error));
                 if let (Err(meshrow_store::Error::Blocked), Some(work)) = (&local, again) {
                     return Ok(Done::Later(work));
                 }

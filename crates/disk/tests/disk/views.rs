@@ -269,7 +269,7 @@ fn a_second_slow_write_passes_the_first_unless_no_serial_order_allows_it() {
 #[test]
 fn a_slow_write_lets_the_wal_start_over_and_keeps_its_view_through_own_and_peers_writes() {
     let pair = Pair::new();
-    let (host, mut written, mut held) = (&pair.here, 10.., None);
+    let (host, mut held) = (&pair.here, None);
     host.change_schema("CREATE TABLE blobs (k INTEGER PRIMARY KEY, v, filler)");
     host.write("INSERT INTO blobs (k, v) VALUES (1, zeroblob(100000)), (2, zeroblob(100000))")
         .unwrap();
@@ -280,14 +280,20 @@ fn a_slow_write_lets_the_wal_start_over_and_keeps_its_view_through_own_and_peers
         std::fs::File::open(wal).unwrap().read_exact_at(&mut salt, 16).map(|()| salt).unwrap()
     };
     let meanwhile = || {
-        let before = salt();
+        // It rewrites a row that the slow write has yet to read, and uses the old pages again.
+        let rewrite = "UPDATE blobs SET filler = randomblob(1e6 + random() % 1e5)";
+        let start_over = |write: &dyn Fn()| {
+            let (before, mut written) = (salt(), 10..400);
+            wait_until("the WAL has started over", || {
+                written.next().expect("the WAL has passed 400 MB");
+                write();
+                salt() != before
+            });
+        };
+        start_over(&|| drop(host.write(rewrite).unwrap()));
+        // This node's own writes would now rest on a delete that the slow write has not seen, and so wait.
         pair.peer_writes(&["DELETE FROM blobs WHERE k = 1"]);
-        wait_until("the WAL has started over", || {
-            written.next().filter(|it| *it < 400).expect("the WAL has passed 400 MB");
-            // It rewrites a row that the slow write has yet to read, and uses the old pages again.
-            host.write("UPDATE blobs SET filler = randomblob(1e6 + random() % 1e5)").unwrap();
-            salt() != before
-        });
+        start_over(&|| _ = pair.peer_writes(&[rewrite]));
         held = Some(host.disk.write(vec!["DELETE FROM blobs".into()], None));
     };
     let run = |disk: &Disk, mut script: Script| {

@@ -21,6 +21,8 @@ use rayon::prelude::*;
 use crate::world::{Reached, World};
 
 const EPISODES: usize = 4;
+/// In these the peer writes what the slow write uses, and the node's own writes then rest on that.
+const CROWDED_EPISODES: usize = 3;
 const SEEDS_AT_ONCE: usize = 4;
 
 #[test]
@@ -55,6 +57,8 @@ fn play(seed: u64) {
     threshold::lower(&lowered);
     let mut world = World::new(rng, lowered.contains(&Path::Slow), &mut reached);
     (0..EPISODES).for_each(|_| world.episode());
+    world.crowd();
+    (0..CROWDED_EPISODES).for_each(|_| world.episode());
     world.finish();
     for (name, _) in reached.counts().into_iter().filter(|(_, count)| *count > 0) {
         println!("reached {name}");

@@ -75,13 +75,15 @@ impl Site {
         self.host.opened.readers.with(|conn| Ok(contents(conn))).unwrap()
     }
 
-    pub fn author(&mut self, control: Control) {
+    /// Gives the time of its stamp.
+    pub fn author(&mut self, control: Control) -> u64 {
         let origin = self.host.opened.origin;
         let held = self.state(|it| it.version(origin));
         self.host.act(Action::Author(control));
         self.await_commit(|it| {
             it.id().origin == origin && it.id().version > held && it.control().is_some()
         });
+        self.state(|it| it.origins()[&origin].time)
     }
 
     fn await_commit(&mut self, is_it: impl Fn(&Txn) -> bool) {

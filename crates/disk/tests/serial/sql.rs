@@ -15,10 +15,12 @@ pub const DDL: &str = "
     CREATE TABLE checks (host TEXT PRIMARY KEY, last TEXT, history TEXT DEFAULT '[]') WITHOUT ROWID;
     CREATE TABLE nodes (name TEXT PRIMARY KEY, ref TEXT, load REAL, boot INTEGER) WITHOUT ROWID;
     CREATE TABLE facts (name TEXT PRIMARY KEY, value TEXT, at TIMESTAMPTZ DEFAULT CURRENT_TIMESTAMP) WITHOUT ROWID;
+    CREATE TABLE jobs (k INTEGER PRIMARY KEY, state, extra0) WITHOUT ROWID;
+    CREATE TABLE done (k INTEGER PRIMARY KEY, state, extra0) WITHOUT ROWID;
     CREATE VIEW tagged AS SELECT k, x FROM (SELECT k FROM items) JOIN tags USING (k)";
 
 /// They give all that the tables hold, but for the time.
-pub const CONTENTS: [&str; 7] = [
+pub const CONTENTS: [&str; 9] = [
     "SELECT * FROM items ORDER BY k",
     "SELECT * FROM tags ORDER BY x, k",
     "SELECT * FROM audit ORDER BY k",
@@ -26,15 +28,18 @@ pub const CONTENTS: [&str; 7] = [
     "SELECT * FROM checks ORDER BY host",
     "SELECT * FROM nodes ORDER BY name",
     "SELECT name, value, at NOT NULL FROM facts ORDER BY name",
+    "SELECT * FROM jobs ORDER BY k",
+    "SELECT * FROM done ORDER BY k",
 ];
 
 /// It may run again, when the others have emptied the tables.
-pub const FILL: [&str; 4] = [
+pub const FILL: [&str; 5] = [
     "WITH RECURSIVE n (i) AS (SELECT 0 UNION SELECT i + 1 FROM n LIMIT 10)
      INSERT OR IGNORE INTO items (k, a, b) SELECT i, i * 7 % 10, i % 3 FROM n",
     "REPLACE INTO tags VALUES ('p', 1, 3), ('P', 2, 2), ('q', 2, 0), ('Q', 6, 5)",
     "INSERT OR IGNORE INTO checks (host, last) VALUES ('h0', '{\"status\":1}'), ('h1', '{}')",
     "REPLACE INTO nodes VALUES ('a', '5', 0.5, 1799452800123456789), ('b', '70', 2.0, 443), ('c', '100', 1.5, 7)",
+    "INSERT OR IGNORE INTO jobs (k, state) VALUES (0, 1), (2, 3), (3, 8), (5, 2), (6, 6), (8, 0)",
 ];
 
 /// So large a value makes a statement too slow for the writer on any machine.
@@ -115,17 +120,41 @@ const GROUPS: &[&[&str]] = &[
     ],
 ];
 
+/// The tables of these get new columns, and `@` becomes the newest.
+const JOBS: &[&str] = &[
+    "REPLACE INTO done SELECT * FROM jobs WHERE ~k < #",
+    "REPLACE INTO done SELECT * FROM jobs WHERE ~k > #",
+    "DELETE FROM jobs WHERE ~state < #",
+    "UPDATE jobs SET state = ~state + 1 WHERE state < #",
+    "UPDATE jobs SET state = # WHERE k < #",
+    "UPDATE jobs SET @ = $ WHERE state > #",
+    "UPDATE jobs SET @ = $ WHERE k < #",
+    "INSERT OR IGNORE INTO jobs (k, state) VALUES (~#, #), (#, #), (#, #), (#, #)",
+    "INSERT INTO jobs (k, state) VALUES (~#, #)",
+];
+
 /// Draws the transactions of one episode.
 pub struct Drawer {
     /// Most statements are of this group, so that they meet.
     favourite: &'static [&'static str],
     /// Whether most transactions end by counting themselves.
     counts: bool,
+    /// The number of the newest column of `jobs`.
+    pub extra: u32,
 }
 
 impl Drawer {
     pub fn new(rng: &mut Rng) -> Self {
-        Self { favourite: rng.choice(GROUPS).unwrap(), counts: rng.u8(..3) > 0 }
+        Self { favourite: rng.choice(GROUPS).unwrap(), counts: rng.u8(..3) > 0, extra: 0 }
+    }
+
+    /// Goes on to the next episode. A crowded one is often about `jobs`.
+    pub fn renew(&mut self, rng: &mut Rng, is_crowded: bool) {
+        *self = Self { extra: self.extra, ..Self::new(rng) };
+        if is_crowded {
+            self.favourite = if rng.bool() { JOBS } else { self.favourite };
+            self.counts &= rng.bool();
+        }
     }
 
     /// A transaction with a count of statements in this range, of which one in `slow_one_in` is slow.
@@ -139,7 +168,7 @@ impl Drawer {
         for _ in 0..rng.usize(counts) {
             let group = if rng.u8(..5) == 0 { rng.choice(GROUPS).unwrap() } else { self.favourite };
             let (form, is_slow) = (rng.choice(group).unwrap(), rng.u8(..slow_one_in) == 0);
-            all.push(statement(rng, form, is_slow));
+            all.push(statement(rng, &form.replace('@', &format!("extra{}", self.extra)), is_slow));
         }
         // A job often does its heavy work first.
         if rng.bool() {

@@ -27,10 +27,13 @@ pub struct Reached {
     prunings: u64,
     column_changes: u64,
     rehearsed: u64,
+    /// A write passed after a peer's rows, or its schema change, and the slow write was judged as coming after both.
+    peers_rows: u64,
+    peers_columns: u64,
 }
 
 impl Reached {
-    pub fn counts(&self) -> [(&'static str, u64); 7] {
+    pub fn counts(&self) -> [(&'static str, u64); 9] {
         [
             ("passers", self.passers),
             ("waiters", self.waiters),
@@ -39,6 +42,8 @@ impl Reached {
             ("prunings", self.prunings),
             ("column changes", self.column_changes),
             ("rehearsed", self.rehearsed),
+            ("peers' rows", self.peers_rows),
+            ("peers' columns", self.peers_columns),
         ]
     }
 }
@@ -51,6 +56,28 @@ struct Sent {
     /// The answers that its client had before the commit.
     told: Vec<StatementResult>,
     outcome: JoinHandle<Outcome>,
+    /// The time of the last peer's commit that it surely comes after.
+    floor: u64,
+    role: Role,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Slow,
+    Small,
+    Peers,
+}
+
+/// What the peer has done in this episode that the slow write may use.
+#[derive(Default)]
+struct Heard {
+    /// The time of the last of it.
+    time: u64,
+    has_rows: bool,
+    /// Schema changes, with their times.
+    ddl: Vec<(u64, String)>,
+    /// A write that came after all of it was answered while the slow write was held up.
+    is_passed: bool,
 }
 
 pub struct World<'a> {
@@ -65,8 +92,10 @@ pub struct World<'a> {
     /// The episode's transactions so far, and its schema changes, which commute with them.
     sent: Vec<Sent>,
     ddl: Vec<String>,
-    /// A peer has written what the slow write may use. No serial order need then fit, but the nodes must agree.
+    /// A peer has written beside another write than the slow one. No serial order need then fit, but the nodes must agree.
     has_rival: bool,
+    is_crowded: bool,
+    heard: Heard,
     reached: &'a mut Reached,
 }
 
@@ -96,14 +125,20 @@ impl<'a> World<'a> {
             sent: Vec::new(),
             ddl: Vec::new(),
             has_rival: false,
+            is_crowded: false,
+            heard: Heard::default(),
             reached,
         };
         world.exchange();
         world
     }
 
+    pub fn crowd(&mut self) {
+        self.is_crowded = true;
+    }
+
     pub fn episode(&mut self) {
-        self.drawer = Drawer::new(&mut self.rng);
+        self.drawer.renew(&mut self.rng, self.is_crowded);
         // A text runs by key from its second time on.
         let again = self.drawer.transaction(&mut self.rng, 1..3, 20);
         self.sites.rotate_left(self.rng.usize(..2));
@@ -126,7 +161,18 @@ impl<'a> World<'a> {
                 if number > 0 && self.rng.u8(..4) > 0 {
                     self.change_column();
                 }
+                if self.is_crowded && self.sent.iter().all(|it| it.outcome.is_finished()) {
+                    match self.rng.u8(..4) {
+                        0 => self.add_extra(),
+                        count => (0..count).for_each(|_| self.write_on_peer(true)),
+                    }
+                }
                 (0..self.rng.usize(1..5)).for_each(|_| self.meanwhile());
+                self.heard.is_passed |= self.sent.iter().any(|it| {
+                    it.role == Role::Small
+                        && it.floor == self.heard.time
+                        && it.outcome.is_finished()
+                });
                 let ended = self.sent.iter().filter(|it| it.outcome.is_finished()).count();
                 self.reached.passers += ended as u64;
                 has_waiter |= ended < self.sent.len();
@@ -157,7 +203,8 @@ impl<'a> World<'a> {
     fn send(&mut self, statements: Vec<Statement>) {
         let write = self.sites[0].host.disk.write(statements.clone(), None);
         let (transaction, told) = (Transaction { statements, undone: 0 }, Vec::new());
-        self.sent.push(Sent { transaction, told, outcome: thread::spawn(|| block_on(write)) });
+        let (outcome, floor) = (thread::spawn(|| block_on(write)), self.heard.time);
+        self.sent.push(Sent { transaction, told, outcome, floor, role: Role::Small });
     }
 
     fn send_small(&mut self) {
@@ -191,7 +238,8 @@ impl<'a> World<'a> {
         let script = Script { steps: Arc::new(steps), new, ..Script::default() };
         let write = site.host.disk.run_script(script, Duration::MAX, Vec::new());
         let outcome = thread::spawn(move || (block_on(write), signal.send(Signal::Ended)).0);
-        Some(Sent { transaction: Transaction { statements, undone }, told, outcome })
+        let transaction = Transaction { statements, undone };
+        Some(Sent { transaction, told, outcome, floor: 0, role: Role::Slow })
     }
 
     /// Does one thing while the slow write is held up.
@@ -199,11 +247,14 @@ impl<'a> World<'a> {
         match self.rng.u8(..16) {
             0 => self.prune(),
             1 | 2 => self.change_column(),
-            3 => self.write_on_peer(),
+            3 => {
+                let may_be_read = self.rng.bool();
+                self.write_on_peer(may_be_read);
+            }
             _ => {
                 self.send_small();
                 // Nothing holds this back. So by its end the write has most likely passed, or been told to wait.
-                self.sites[0].host.write("SELECT 1").unwrap();
+                self.sites[0].host.write("SELECT no_such_column").unwrap_err();
             }
         }
     }
@@ -247,10 +298,24 @@ impl<'a> World<'a> {
         self.reached.column_changes += 1;
     }
 
-    fn write_on_peer(&mut self) {
-        // A write to a column that nothing reads has its place in the order, unless another is under way.
-        self.has_rival |= self.rng.bool() || self.sent.iter().any(|it| !it.outcome.is_finished());
-        let statements = match self.has_rival {
+    /// Unlike a spare column, this one is copied by a `*`, and written.
+    fn add_extra(&mut self) {
+        self.drawer.extra += 1;
+        let add = |table| format!("ALTER TABLE {table} ADD extra{}", self.drawer.extra);
+        let ddl = ["jobs", "done"].map(add).join(";");
+        self.exchange();
+        let peer = &mut self.sites[1];
+        let time = peer.author(peer.host.decree(&ddl));
+        self.exchange();
+        self.heard.ddl.push((time, ddl));
+        (self.heard.time, self.heard.is_passed) = (time, false);
+    }
+
+    fn write_on_peer(&mut self, may_be_read: bool) {
+        // It has its place in the order, unless another small write is under way.
+        self.has_rival |= self.sent.iter().any(|it| !it.outcome.is_finished());
+        let may_be_read = may_be_read || self.has_rival;
+        let statements = match may_be_read {
             true => self.drawer.transaction(&mut self.rng, 1..4, 10),
             false => {
                 vec![sql::statement(&mut self.rng, "UPDATE items SET note = $ WHERE k < #", false)]
@@ -263,14 +328,25 @@ impl<'a> World<'a> {
         if written.as_ref().is_ok_and(|it| !it.changed) {
             return;
         }
-        let transaction = Transaction { statements, undone: 0 };
-        self.sent.push(Sent { transaction, told: Vec::new(), outcome: thread::spawn(|| written) });
+        if let Some(written) = written.as_ref().ok().filter(|_| may_be_read) {
+            let Heard { time, has_rows, is_passed, .. } = &mut self.heard;
+            (*time, *has_rows, *is_passed) = (written.token.time, true, false);
+        }
+        let (transaction, told) = (Transaction { statements, undone: 0 }, Vec::new());
+        let outcome = thread::spawn(|| written);
+        while !outcome.is_finished() {
+            thread::yield_now();
+        }
+        self.sent.push(Sent { transaction, told, outcome, floor: 0, role: Role::Peers });
     }
 
     /// Waits for all that was sent. Plain SQLite must give the same answers and leave the same rows.
     fn judge(&mut self) {
         let (mut committed, mut refused) = (Vec::new(), Vec::new());
-        for Sent { transaction, told, outcome } in self.sent.drain(..) {
+        let mut heard = std::mem::take(&mut self.heard);
+        // The slow write's time if it commits, and that of the first small write after all of the peer's.
+        let (mut slow, mut follower) = (None, u64::MAX);
+        for Sent { transaction, told, outcome, floor, role } in self.sent.drain(..) {
             match outcome.join().unwrap() {
                 Ok(written) => {
                     self.reached.rehearsed += u64::from(!told.is_empty());
@@ -279,7 +355,15 @@ impl<'a> World<'a> {
                     let answers: Vec<Answer> =
                         told.into_iter().chain(written.results).map(answer).collect();
                     // One that changed nothing has the token of the last that did.
-                    committed.push(((written.token.time, !written.changed), transaction, answers));
+                    let mut time = written.token.time;
+                    match role {
+                        Role::Slow => (slow, time) = (Some(time), time.max(heard.time)),
+                        Role::Small if time > heard.time && written.changed => {
+                            follower = follower.min(time)
+                        }
+                        Role::Small | Role::Peers => time = time.max(floor),
+                    }
+                    committed.push(((time, !written.changed), transaction, answers));
                 }
                 Err(error) if error.code == Code::Conflict && !told.is_empty() => {}
                 Err(error) => refused.push((transaction, error)),
@@ -295,18 +379,31 @@ impl<'a> World<'a> {
             assert_eq!(differs, None, "{who} has other rows after\n{history}");
         };
         compare(peers, "the peer");
-        if std::mem::take(&mut self.has_rival) {
+        // The slow write is concurrent with a peer's, unless a write of its own node has come between them.
+        let is_ordered = heard.is_passed || slow.is_none_or(|slow| follower <= slow);
+        let is_serial = !std::mem::take(&mut self.has_rival) && (is_ordered || heard.time == 0);
+        let is_proof = is_serial && slow.is_some();
+        self.reached.peers_rows += u64::from(is_proof && heard.has_rows);
+        self.reached.peers_columns += u64::from(is_proof && !heard.ddl.is_empty());
+        let mut migrate = |until: u64| {
+            let due = heard.ddl.extract_if(.., |(time, _)| *time <= until);
+            due.for_each(|(_, ddl)| self.model.0.execute_batch(&ddl).unwrap());
+        };
+        if !is_serial {
+            migrate(u64::MAX);
             refused.retain(|it| it.1.code != Code::Constraint);
             self.model.load(&found);
             committed.clear();
         }
         // A refusal must be right at some point in the order.
         let mut excuse = || refused.retain(|it| self.model.run(&it.0, false).is_some());
-        for (_, transaction, answers) in committed {
+        for ((time, _), transaction, answers) in committed {
             excuse();
+            migrate(time);
             let plain = self.model.run(&transaction, true);
             assert_eq!(Some(answers), plain, "{transaction:?} in\n{history}");
         }
+        migrate(u64::MAX);
         excuse();
         assert!(refused.is_empty(), "plain SQLite takes {refused:?} beside\n{history}");
         compare(contents(&self.model.0), "plain SQLite");

@@ -31,7 +31,7 @@ impl Merge {
     pub fn begin(db: &mut Database) -> Result<Self> {
         db.conn.execute_batch(MEMORY)?;
         db.begin()?;
-        db.batch.push(Step::Unrepeatable);
+        db.add_unjudged(Step::Unrepeatable);
         let pages: u32 = db.conn.pragma_query_value(None, "page_count", |row| row.get(0))?;
         let allowance = |table: &meshrow_schema::Table| (table.id, u64::from(pages));
         db.direct.set_bulk(true, Some(&db.dir));

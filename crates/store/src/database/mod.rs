@@ -392,7 +392,24 @@ impl Database {
 
     /// Makes clients' transactions fail with [`Error::Blocked`] if they may not pass this slow write.
     pub fn heed(&mut self, passing: Arc<Passing>) {
-        self.passing.add(passing, &self.feed);
+        self.passing.add(passing);
+    }
+
+    /// A refusal for what the rows hold is an outcome too, which no slow write may contradict afterwards. So it
+    /// becomes [`Error::Blocked`] unless a write with no effects could pass.
+    pub fn admit_refusal(&self, error: Error) -> Error {
+        match &error {
+            Error::Client(it) if matches!(it.code, Code::Constraint | Code::Conflict) => {
+                self.passing.admit(&[], &self.catalog).err().unwrap_or(error)
+            }
+            _ => error,
+        }
+    }
+
+    /// Adds work that has changed rows, and that no slow write has been asked to let pass.
+    fn add_unjudged(&mut self, step: Step) {
+        self.passing.hear(if let Step::Rows(_, rows) = &step { Some(rows) } else { None });
+        self.batch.push(step);
     }
 
     /// Like [`run_local`](Self::run_local), for either kind of request.
@@ -420,7 +437,7 @@ impl Database {
     fn adopt_rows(&mut self, mut local: Local, stamp: HlcTimestamp, wait: bool) -> Result<Local> {
         self.replica.check_alone(&local.rows, local.alone_since)?;
         self.check_view(&local)?;
-        self.passing.admit(&local.rows)?;
+        self.passing.admit(&local.rows, &self.catalog)?;
         let (rows, mut view) = (&local.rows, local.view.take());
         if rows.len() >= SORTED_BYTES {
             self.widen_cache(rows.len())?;
@@ -474,7 +491,7 @@ impl Database {
             Ok(Local { rows, .. }) => self
                 .replica
                 .check_alone(rows, request.and_then(Request::alone_since))
-                .and_then(|()| self.passing.admit(rows))
+                .and_then(|()| self.passing.admit(rows, &self.catalog))
                 .map(|()| results),
             Err(_) => Ok(results),
         });
@@ -538,7 +555,10 @@ impl Database {
         if self.tidied != Some(format) {
             self.enter_batch()?;
             let changed_rows = self.tidy(format).map_err(Error::blame_storage)?;
-            self.batch.push(Step::Tidy(format, changed_rows));
+            match Step::Tidy(format, changed_rows) {
+                step if changed_rows => self.add_unjudged(step),
+                step => self.batch.push(step),
+            }
         }
         Ok(())
     }
@@ -594,7 +614,7 @@ impl Database {
         versions: Option<RowVersions>,
     ) -> Result<()> {
         self.enter_batch()?;
-        self.batch.push(Step::Unrepeatable);
+        self.add_unjudged(Step::Unrepeatable);
         self.replica.mend(&self.conn, table, key, row, versions)
     }
 

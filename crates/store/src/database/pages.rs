@@ -211,6 +211,10 @@ impl Database {
         if !keeps_schema {
             self.sandbox.triggers.detach(&self.conn)?;
         }
+        news.effects.iter().for_each(|rows| self.passing.hear(Some(rows)));
+        if news.anything {
+            self.passing.hear(None);
+        }
         let frames = self.feed.around(|| commit(self), || news)?;
         self.checkpointer.iter_mut().for_each(|it| it.on_raw_commit(frames));
         if keeps_schema { Ok(()) } else { self.reload_schema() }

@@ -45,7 +45,7 @@ impl Database {
             self.widen_cache(bytes)?;
         }
         let counts = self.merge(txns).map_err(|error| self.undo(error.blame_peer()))?;
-        self.batch.extend(txns.iter().map(|&(stamp, rows)| Step::Rows(stamp, rows.clone())));
+        txns.iter().for_each(|&(stamp, rows)| self.add_unjudged(Step::Rows(stamp, rows.clone())));
         Ok(counts)
     }
 

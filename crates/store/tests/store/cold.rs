@@ -77,6 +77,20 @@ fn peers_rows_are_asked_of_the_disk_together_and_come_out_the_same() {
 }
 
 #[test]
+fn a_packed_copy_takes_the_place_of_a_cold_file_without_waiting_for_each_old_page() {
+    let [mut donor, mut node] = fleet(T);
+    node.apply(&[&fill(&mut donor)]);
+    donor.write(2, &["UPDATE t SET b = zeroblob(length(b) - 1)"]);
+    let mut node = chill(node);
+    node.db.sync_commits(true).unwrap();
+    let (before, pages) = (disk_use().1, node.path().metadata().unwrap().len() / 4096);
+    node.db.replace_with(&donor.db).unwrap();
+    let waits = disk_use().1 - before;
+    assert!(waits < pages / 4, "{waits} waits for {pages} pages");
+    assert_eq!(contents(node.db.connection()), contents(donor.db.connection()));
+}
+
+#[test]
 fn a_scan_of_a_file_that_does_not_fit_leaves_the_cache_as_it_was() {
     for fits in [false, true] {
         let [mut node] = fleet(T);

@@ -8,6 +8,7 @@ mod columns;
 mod damage;
 mod direct;
 mod evaluated;
+mod faults;
 mod imprint;
 mod keyed;
 mod many_tables;

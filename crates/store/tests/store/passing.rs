@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use fastrand::Rng;
 use meshrow_core::fleet_state::FleetState;
@@ -140,7 +140,8 @@ impl Origin {
     fn write_slowly(&mut self, request: &Request, meanwhile: impl FnMut(&mut Self)) -> Answer {
         let (passing, path) = (Arc::<Passing>::default(), &self.node.path());
         self.node.db.heed(passing.clone());
-        let limits = Limits { before_bytes: self.before_bytes, ..Limits::default() };
+        let (before_bytes, run_time) = (self.before_bytes, Duration::from_secs(3600));
+        let limits = Limits { before_bytes, run_time, ..Limits::default() };
         let shared = RefCell::new((self, meanwhile));
         let open = || {
             let (origin, meanwhile) = &mut *shared.borrow_mut();
@@ -464,10 +465,10 @@ fn a_slow_write_that_is_passed_sees_all_of_a_peers_transaction_or_none() {
                     origin.hear(&peer);
                 }
                 let has_passed = origin.write(&["UPDATE t SET a = a WHERE k = 2"]).is_some();
-                // A peer that changes what it scans makes it start again, with no more rounds. Otherwise writes to
-                // what it reads wait only from its last round on.
-                let starts_again = slow[0].contains("FROM u") && views > peers_view;
-                assert!(if starts_again { !has_passed } else { has_passed || views > 2 });
+                // No write passes once a peer has changed what it scans. Otherwise writes to what it reads wait
+                // only from its last round on.
+                let is_behind = slow[0].contains("FROM u") && views >= peers_view;
+                assert!(if is_behind { !has_passed } else { has_passed || views > 2 });
                 let unread = "UPDATE u SET a = a WHERE k = 6";
                 assert!(
                     slow[0].contains("FROM u")
@@ -480,6 +481,105 @@ fn a_slow_write_that_is_passed_sees_all_of_a_peers_transaction_or_none() {
             assert_eq!(found, Some(vec![Some(1)]), "{slow:?} left {:?}", origin.tables());
         }
     }
+}
+
+/// The peer's write comes first, then the small one, and then the slow one, which must see both.
+fn after_a_peers_write(slow: &str, peer: &str, small: &str) -> (bool, Vec<String>) {
+    let (mut origin, mut passed) = (Origin::new(), None);
+    origin.write(&FILL).unwrap().unwrap();
+    let meanwhile = |origin: &mut Origin| {
+        passed.get_or_insert_with(|| {
+            if peer.contains(" TABLE ") {
+                origin.migrate(peer)
+            } else {
+                origin.hear(&[peer])
+            }
+            origin.write(&[small]).is_some()
+        });
+    };
+    origin.write_slowly(&request(&[slow]), meanwhile).unwrap();
+    origin.tables();
+    (passed.unwrap(), origin.node.rows("t WHERE k IN (3, 7)"))
+}
+
+#[test]
+fn a_passer_brings_in_the_rows_that_peers_have_written() {
+    let (mark, elsewhere) = ("UPDATE t SET b = 100 WHERE k = 7", "UPDATE u SET a = 1");
+    let (insert, keep) = ("INSERT INTO t VALUES (7, 5, 5)", "UPDATE t SET a = 9 WHERE k = 3");
+    for (slow, peer, small, rows) in [
+        ("INSERT OR IGNORE INTO t VALUES (7, 0, 0)", insert, mark, &["3 0 1 1", "7 5 100 6"][..]),
+        ("DELETE FROM t WHERE a < 3", keep, "UPDATE t SET b = 8 WHERE a = 9", &["3 9 8 10"]),
+        ("DELETE FROM t WHERE a < 3", keep, elsewhere, &["3 9 1 10"]),
+        ("UPDATE t SET a = a + 1", keep, "SELECT a FROM t WHERE k = 3", &["3 10 1 11"]),
+    ] {
+        let (passed, found) = after_a_peers_write(slow, peer, small);
+        assert_eq!(found, rows, "{slow} after {small}");
+        assert!(passed, "{small} waits for {slow}");
+    }
+}
+
+#[test]
+fn a_write_waits_only_if_it_rests_on_a_peers_change_to_what_the_slow_one_has_scanned() {
+    let slow = "INSERT INTO u SELECT 'copy', k, a FROM t";
+    for (peer, passes) in [("UPDATE t SET a = 9", false), ("UPDATE t SET b = 9", true)] {
+        assert_eq!(after_a_peers_write(slow, peer, "UPDATE t SET b = 1").0, passes, "{peer}");
+    }
+}
+
+#[test]
+fn a_passer_brings_in_a_peers_schema_change() {
+    let slow = "INSERT INTO t SELECT 7, * FROM (SELECT a, b FROM t WHERE k = 3)";
+    let found =
+        after_a_peers_write(slow, "CREATE TABLE w (k PRIMARY KEY)", "INSERT INTO w VALUES (1)");
+    assert_eq!(found, (true, vec!["3 0 1 1".into(), "7 0 1 1".into()]));
+
+    let (mut origin, mut views) = (Origin::new(), 0);
+    origin.migrate("CREATE TABLE orders (k PRIMARY KEY); CREATE TABLE archive (k PRIMARY KEY)");
+    origin.write(&["INSERT INTO orders VALUES (1)"]).unwrap().unwrap();
+    let meanwhile = |origin: &mut Origin| {
+        views += 1;
+        if views == 1 {
+            origin.migrate("ALTER TABLE orders ADD note; ALTER TABLE archive ADD note");
+            origin.write(&["UPDATE orders SET note = 'paid'"]).unwrap().unwrap();
+        }
+    };
+    let slow = ["INSERT INTO archive SELECT * FROM orders", "DELETE FROM orders"];
+    origin.write_slowly(&request(&slow), meanwhile).unwrap();
+    assert_eq!(origin.node.rows("archive"), ["1 'paid'"]);
+}
+
+/// Merged, it replaces the values that the slow write has judged the row by.
+#[test]
+fn a_peers_insert_of_a_row_that_is_there_counts_as_a_change_to_all_its_columns() {
+    let (mut origin, mut passed) = (Origin::new(), None);
+    origin.write(&FILL).unwrap().unwrap();
+    let [mut peer] = fleet(DDL);
+    let insert = peer.write(u64::from(u32::MAX), &["INSERT INTO t VALUES (3, 9, 9)"]);
+    let meanwhile = |origin: &mut Origin| {
+        origin.node.apply(&[&insert]);
+        passed.get_or_insert_with(|| origin.write(&["SELECT a FROM t WHERE k = 3"]).is_some());
+    };
+    let slow = "INSERT INTO t VALUES (3, 0, 0) ON CONFLICT DO UPDATE SET b = 0 WHERE a > 5";
+    origin.write_slowly(&request(&[slow]), meanwhile).unwrap();
+    assert_eq!(passed, Some(false));
+}
+
+/// Each statement of a round has room for a few thousand keys, and computes the subquery again.
+#[test]
+fn a_round_that_would_cost_far_more_than_the_first_run_gives_way_to_a_new_run() {
+    let (mut origin, mut views) = (Origin::new(), 0);
+    let series =
+        |last| format!("WITH s (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s LIMIT {last})");
+    origin.write(&[format!("{} INSERT INTO t SELECT i, 0, 0 FROM s", series(90_000))]).unwrap();
+    let meanwhile = |origin: &mut Origin| {
+        views += 1;
+        assert!(views > 1 || origin.write(&["UPDATE t SET a = 1"]).is_some());
+    };
+    let slow =
+        format!("UPDATE t SET b = 1 WHERE a > ({} SELECT min(i) - 1 FROM s)", series(1_000_000));
+    assert_eq!(origin.write_slowly(&request(&[slow]), meanwhile), Some(vec![Some(90_000)]));
+    // The first run, the round that is given up, the second run, and the commit.
+    assert_eq!(views, 4);
 }
 
 #[test]

@@ -43,6 +43,11 @@ impl Columns {
         }
     }
 
+    /// A peer's insert may take the place of a row with the same key.
+    pub fn changed_by_merging(effect: &Effect) -> Self {
+        if effect.op == Op::Insert { Self(!Self::DELETES.0) } else { Self::changed_by(effect) }
+    }
+
     /// The values that are lost to whoever writes these.
     pub fn replaced(self) -> Self {
         Self(if self.meets(Self::DELETES) { Self::ALL.0 } else { self.0 } & !Self::ROWS.0)

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use meshrow_core::rows::{Effect, EffectReader, Op, TableId};
-use xxhash_rust::xxh3::xxh3_64;
+use bytes::Bytes;
+use meshrow_core::rows::Op;
+use meshrow_schema::Catalog;
 
-use super::access::Columns;
-use super::plan::Plan;
+use super::MAX_TO_REDO;
+use super::news::News;
 use super::replaced::Replaced;
-use super::{Keys, MAX_TO_REDO};
+use super::scope::{Due, Needs, Own, Scope, Source};
 use crate::Result;
 
 pub(super) struct Judge {
@@ -17,151 +18,146 @@ pub(super) struct Judge {
     /// Of those that are not quick, while it may yet run the others again.
     narrower: Option<Scope>,
     is_narrowed: bool,
-    /// Those that the quick statements use.
-    quick_tables: Vec<TableId>,
+    premises: Premises,
     /// What it has yet to do again, while it takes any more.
     due: Option<Due>,
     /// Hashes of the keys that passers have relied on it not to write, while that was unknown.
     relied_on: Vec<u64>,
-    /// Whether the node keeps old values for an undo.
-    keeps_old: bool,
-    /// Present while it takes any more.
+    /// Present while it takes any more, and so until its outcome is final.
     pub replaced: Option<Replaced>,
+    /// What neither a passer nor a round has brought in yet.
+    news: News,
+    /// That has made a write wait, and would make any other.
+    is_behind: bool,
 }
 
-/// Some of the slow write's statements.
-#[derive(Clone)]
-pub(super) struct Scope {
-    pub plan: Arc<Plan>,
-    pub own: Own,
+/// What holds for one whole run of the slow write.
+pub(super) struct Premises {
+    /// A schema on which its statements mean what they did on its view.
+    pub catalog: Arc<Catalog>,
+    /// The tables that they use, unless they may read the schema itself.
+    pub tables: Option<Vec<u32>>,
+    /// Otherwise no passer may need anything done again.
+    pub redoes: bool,
+    pub may_start_again: bool,
+    /// Whether the node keeps old values for an undo.
+    pub keeps_old: bool,
 }
 
-/// The sorted hashes of the keys that they write, in the tables that they
-/// [read by key](super::plan::TablePlan::read_by_key).
-#[derive(Clone)]
-pub(super) enum Own {
-    /// Those of an earlier run. It has to start again if it writes another that a passer has relied on.
-    Guessed(Arc<[u64]>),
-    /// It has started again too often, so any key counts as one of them.
-    Any,
-    Known(Arc<[u64]>),
-}
-
-impl Own {
-    pub fn has(&self, key: &u64) -> bool {
-        match self {
-            Self::Guessed(own) | Self::Known(own) => own.binary_search(key).is_ok(),
-            Self::Any => true,
+impl Premises {
+    /// Whether its statements mean the same on this schema.
+    fn hold_on(&mut self, later: &Arc<Catalog>) -> bool {
+        let first = &self.catalog;
+        let is_kept = |id: &u32| first.table_by_id(*id) == later.table_by_id(*id);
+        let holds = Arc::ptr_eq(first, later)
+            || self.tables.as_ref().map_or_else(
+                || first == later,
+                |tables| {
+                    tables.iter().all(is_kept)
+                        && first.views.iter().all(|view| later.views.contains(view))
+                },
+            );
+        if holds {
+            self.catalog = later.clone();
         }
+        holds
     }
 }
 
-/// The work of one round.
-#[derive(Default)]
-pub(super) struct Due {
-    pub rows: Keys,
-    /// A passer has changed what the quick statements use.
-    quick: bool,
-}
-
-impl Due {
-    pub fn is_empty(&self) -> bool {
-        self.rows.is_empty() && !self.quick
-    }
-}
-
-/// What the slow write must know of one passer.
-pub(super) struct Pass {
-    /// It can pass only if the quick statements run again.
-    narrows: bool,
-    due: Due,
-    relies_on: Vec<u64>,
-    replaced: Vec<Effect>,
+/// The price at which a write may pass.
+pub(super) enum Pass {
+    /// If it `narrows`, the quick statements must run again too.
+    Rounds { needs: Needs, narrows: bool },
+    /// The slow write must start again, on a later view.
+    NewRun,
 }
 
 impl Judge {
-    /// Unless it `redoes`, no passer may need anything done again.
-    pub fn new(scope: Scope, redoes: bool, keeps_old: bool) -> Self {
+    /// It may fall back on the `narrower` scope.
+    pub fn new(scope: Scope, narrower: Option<Scope>, premises: Premises) -> Self {
         Self {
             scope,
-            narrower: None,
+            narrower,
             is_narrowed: false,
-            quick_tables: Vec::new(),
-            due: redoes.then(Due::default),
+            due: premises.redoes.then(Due::default),
+            premises,
             relied_on: Vec::new(),
-            keeps_old,
             replaced: Some(Replaced::default()),
+            news: News::default(),
+            is_behind: false,
         }
     }
 
-    /// Lets it fall back on `scope`, which leaves out statements that use only these tables.
-    pub fn may_narrow(&mut self, scope: Scope, quick_tables: Vec<TableId>) {
-        (self.narrower, self.quick_tables) = (Some(scope), quick_tables);
+    /// The node has applied these effects, which are no passer's. Without any, every row may have changed.
+    pub fn hear(&mut self, rows: Option<&Bytes>) {
+        match rows {
+            Some(rows) => self.news.add(rows, &self.scope),
+            None => self.news = News::LOST,
+        }
     }
 
-    /// Gives nothing if a write with these effects must wait.
-    pub fn consider(&self, rows: &[u8]) -> Result<Option<Pass>> {
-        let narrower = self.narrower.iter().map(|scope| (scope, true));
+    /// Judges a write with these effects, and all that it rests on. Gives nothing if it must wait.
+    pub fn consider(&mut self, rows: &[u8], catalog: &Arc<Catalog>) -> Result<Option<Pass>> {
+        if self.is_behind {
+            return Ok(None);
+        }
+        if !self.premises.hold_on(catalog) || self.news.rows().is_none() {
+            let may_start_again = self.premises.may_start_again && self.replaced.is_some();
+            return Ok(may_start_again.then_some(Pass::NewRun));
+        }
+        let source = Source::Passer { keeps_old: self.premises.keeps_old };
+        let (narrower, mut is_behind) = (self.narrower.iter().map(|scope| (scope, true)), false);
         for (scope, narrows) in [(&self.scope, false)].into_iter().chain(narrower) {
-            if let Some(pass) = self.pass(&scope.plan, rows, narrows)?
-                && self.has_room_for(&pass)
-                && !pass.relies_on.iter().any(|key| scope.own.has(key))
-            {
-                return Ok(Some(pass));
+            let mut needs = Needs::default();
+            needs.due.quick = narrows;
+            if scope.weigh(rows, source, &mut needs)? && self.has_room_for(&needs) {
+                if scope.weigh_news(&self.news, &mut needs)? && self.has_room_for(&needs) {
+                    return Ok(Some(Pass::Rounds { needs, narrows }));
+                }
+                is_behind = narrows || self.narrower.is_none();
             }
         }
+        self.is_behind = is_behind;
         Ok(None)
     }
 
-    /// Gives nothing if these effects change what the plan scans.
-    fn pass(&self, plan: &Plan, rows: &[u8], narrows: bool) -> Result<Option<Pass>> {
-        let (mut effects, mut key) = (EffectReader::new(rows), Vec::new());
-        let due = Due { rows: Keys::new(), quick: narrows };
-        let mut pass = Pass { narrows, due, relies_on: Vec::new(), replaced: Vec::new() };
-        while let Some(effect) = effects.read()? {
-            pass.due.quick |= self.is_narrowed && self.quick_tables.contains(&effect.table);
-            let Some(table) = plan.get(&effect.table) else { continue };
-            let changed = Columns::changed_by(effect);
-            if changed.meets(table.scanned) {
-                return Ok(None);
-            }
-            table.layout.encode_key(&effect.key, &mut key);
-            pass.relies_on.extend(changed.meets(table.read_by_key).then(|| xxh3_64(&key)));
-            let replaced =
-                Some(table.written.replaced()).filter(|it| self.keeps_old && *it != Columns::NONE);
-            if replaced.is_some_and(|it| effect.op == Op::Insert || changed.meets(it)) {
-                pass.replaced.push(effect.clone());
-            }
-            if changed.meets(table.read_by_row) {
-                pass.due.rows.insert(key.clone(), (effect.table, effect.key.clone()));
-            }
-        }
-        Ok(Some(pass))
-    }
-
-    fn has_room_for(&self, pass: &Pass) -> bool {
+    fn has_room_for(&self, needs: &Needs) -> bool {
         (self.replaced.as_ref().is_some_and(Replaced::has_room)
-            || pass.replaced.iter().all(|effect| effect.op == Op::Insert))
-            && (pass.due.is_empty()
+            || needs.replaced.iter().all(|effect| effect.op == Op::Insert))
+            && (needs.due.is_empty()
                 || self.due.as_ref().is_some_and(|it| it.rows.len() < MAX_TO_REDO))
     }
 
     /// Nothing may have changed since the pass was [considered](Self::consider).
-    pub fn grant(&mut self, pass: Pass) {
-        if pass.narrows {
+    pub fn grant(&mut self, needs: Needs, narrows: bool) {
+        if narrows {
             self.narrow();
         }
-        if let Some(due) = &mut self.due {
-            due.rows.extend(pass.due.rows);
-            due.quick |= pass.due.quick;
+        self.news = News::default();
+        match &mut self.due {
+            Some(due) => {
+                due.rows.extend(needs.due.rows);
+                due.quick |= needs.due.quick;
+            }
+            None => assert!(needs.due.is_empty(), "no write passes on the promise of no round"),
         }
         if let Own::Guessed(_) = self.scope.own {
-            self.relied_on.extend(pass.relies_on);
+            self.relied_on.extend(needs.relies_on);
         }
         if let Some(replaced) = &mut self.replaced {
             let plan = &self.scope.plan;
-            pass.replaced.into_iter().for_each(|it| replaced.note(&plan[&it.table].layout, it));
+            needs.replaced.into_iter().for_each(|it| replaced.note(&plan[&it.table].layout, it));
         }
+    }
+
+    /// Call it before a round opens its view, which then answers for these.
+    pub fn take_news(&mut self) -> News {
+        self.is_behind = false;
+        std::mem::take(&mut self.news)
+    }
+
+    pub fn news(&self) -> News {
+        self.news.clone()
     }
 
     /// Has the quick statements run again in every further round, and says whether that is a change.

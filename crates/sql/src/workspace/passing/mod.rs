@@ -7,31 +7,38 @@
 //! The writer [judges](judge) each write. It passes if it changes nothing that the slow write reads. It
 //! may also change what the slow write can cheaply redo: single rows, and [quick](quick) statements. The
 //! slow write redoes those until none is left. Any other write waits.
+//!
+//! A passer rests on all that the node has applied. So it brings peers' transactions and schema changes
+//! [with it](news), and passes only if those could too.
 
 mod access;
 mod judge;
-mod later;
+mod news;
 mod plan;
 mod quick;
 mod replaced;
 mod restrict;
 mod rounds;
+mod scope;
 mod slow;
 mod splice;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use meshrow_core::rows::{TableId, Value};
+use meshrow_model::Code;
+use meshrow_schema::Catalog;
 use parking_lot::Mutex;
 
 pub(crate) use self::access::Access;
-use self::judge::Judge;
+use self::judge::{Judge, Pass};
 pub(crate) use self::restrict::replay;
 pub use self::slow::{ShadowMaker, SlowWrite};
 pub use self::splice::Amended;
 pub(crate) use self::splice::key_hashes;
-use crate::{Error, Feed, Result};
+use crate::{Error, Result, SCHEMA_CHANGED, timed_out};
 
 /// Past this many rows to do again, which take about 30 MB, passers wait.
 const MAX_TO_REDO: usize = 100_000;
@@ -41,11 +48,11 @@ type Keys = BTreeMap<Vec<u8>, (TableId, Vec<Value>)>;
 
 /// What one slow write shares with the writer.
 #[derive(Default)]
-pub struct Passing(Mutex<Phase>, OnceLock<Feed>);
+pub struct Passing(Mutex<Phase>, OnceLock<()>);
 
 #[derive(Default)]
 enum Phase {
-    /// It has no view yet, and will see whatever is written.
+    /// It has no view yet, or must take another, and so will see whatever is written.
     #[default]
     Planning,
     Running(Box<Judge>),
@@ -64,6 +71,10 @@ impl Passing {
         *self.0.lock() = Phase::Over;
     }
 
+    fn is_heeded(&self) -> bool {
+        self.1.get().is_some()
+    }
+
     fn is_over(&self) -> bool {
         matches!(*self.0.lock(), Phase::Over)
     }
@@ -76,8 +87,13 @@ impl Passing {
         }
     }
 
-    fn with<T>(&self, look: impl FnOnce(&mut Judge) -> T) -> Option<T> {
-        self.0.lock().judge().map(look)
+    /// It fails with [`SCHEMA_CHANGED`] if the slow write must start again.
+    fn with<T>(&self, look: impl FnOnce(&mut Judge) -> T) -> Result<T> {
+        match &mut *self.0.lock() {
+            Phase::Planning => Err(Error::client(Code::Conflict, SCHEMA_CHANGED)),
+            Phase::Running(judge) => Ok(look(judge)),
+            Phase::Over => Err(Error::Client(timed_out())),
+        }
     }
 }
 
@@ -86,9 +102,8 @@ impl Passing {
 pub struct Passings(Vec<Arc<Passing>>);
 
 impl Passings {
-    /// It will hear of the commits on `feed`.
-    pub fn add(&mut self, passing: Arc<Passing>, feed: &Feed) {
-        passing.1.get_or_init(|| feed.clone());
+    pub fn add(&mut self, passing: Arc<Passing>) {
+        passing.1.get_or_init(|| ());
         self.0.retain(|it| !it.is_over());
         self.0.push(passing);
     }
@@ -97,17 +112,31 @@ impl Passings {
         self.0.iter().all(|it| it.is_over())
     }
 
-    /// Fails with [`Error::Blocked`] unless a write with these effects may pass them all.
-    pub fn admit(&self, rows: &[u8]) -> Result<()> {
+    /// Tells them of effects that have not been [admitted](Self::admit), before any view can hold those.
+    /// Without any, every row may have changed.
+    pub fn hear(&self, rows: Option<&Bytes>) {
+        for passing in &self.0 {
+            passing.0.lock().judge().into_iter().for_each(|judge| judge.hear(rows));
+        }
+    }
+
+    /// Fails with [`Error::Blocked`] unless a write with these effects, on this schema, may pass them all.
+    pub fn admit(&self, rows: &[u8], catalog: &Arc<Catalog>) -> Result<()> {
         if self.is_empty() {
             return Ok(());
         }
         let (mut phases, mut passes) =
             (Vec::from_iter(self.0.iter().map(|it| it.0.lock())), vec![]);
-        for judge in phases.iter_mut().filter_map(|phase| phase.judge()) {
-            passes.push((judge.consider(rows)?.ok_or(Error::Blocked)?, judge));
+        for phase in &mut phases {
+            let Some(judge) = phase.judge() else { continue };
+            passes.push((judge.consider(rows, catalog)?.ok_or(Error::Blocked)?, phase));
         }
-        passes.into_iter().for_each(|(pass, judge)| judge.grant(pass));
+        for (pass, phase) in passes {
+            match (pass, phase.judge()) {
+                (Pass::Rounds { needs, narrows }, Some(judge)) => judge.grant(needs, narrows),
+                _ => **phase = Phase::Planning,
+            }
+        }
         Ok(())
     }
 }

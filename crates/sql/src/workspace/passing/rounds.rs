@@ -8,35 +8,38 @@ use meshrow_model::{Code, Statement};
 use meshrow_values::clock;
 
 use super::Keys;
-use super::judge::{Judge, Scope};
-use super::later::News;
+use super::judge::Judge;
 use super::quick::Quick;
 use super::restrict::{replay, restrict};
+use super::scope::{Needs, Scope};
 use super::slow::{ShadowMaker, SlowWrite};
 use super::splice::{Splice, join};
 use crate::error::conflict;
 use crate::workspace::queried::Queries;
 use crate::workspace::sorted::Statements;
 use crate::{
-    Caller, Error, Line, Local, Pin, Request, Result, SCHEMA_CHANGED, Schema, Script, Workspace,
+    Caller, Error, Limits, Line, Local, Pin, Request, Result, SCHEMA_CHANGED, Schema, Script,
+    Workspace,
 };
 
 /// Passers wait during the last round, which follows one that took less than this, or so many.
 const QUICK_ROUND: Duration = Duration::from_millis(25);
 const MAX_ROUNDS: usize = 4;
+/// A round may take as long as the first run did, and at least this long. Then a new run is cheaper.
+const LEAST_ROUND_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct Rounds<'a> {
     pub write: &'a SlowWrite<'a>,
     pub shadows: &'a mut dyn ShadowMaker,
     /// What the first run has left.
     pub local: Local,
+    /// How long that took.
+    pub took: Duration,
     /// How many statements ran before the first that has a result.
     pub confirmed: usize,
     pub schema: Arc<Schema>,
     /// It gets the effects only once a round needs that.
     pub splice: Splice,
-    /// Present if anything may have to be done again.
-    pub news: Option<News>,
     pub quick: Option<Quick>,
 }
 
@@ -103,13 +106,21 @@ impl Rounds<'_> {
     /// A view of the latest commit, with the scope by which it has added peers' rows to `keys`, and whether
     /// that is the narrow one.
     fn open(&mut self, keys: &mut Keys) -> Result<(Workspace, Scope, bool)> {
-        let (write, news) = (self.write, self.news.as_mut().ok_or(Error::Blocked)?);
+        let write = self.write;
+        let held = write.judge(Judge::take_news)?;
+        let workspace = (write.open)()?;
+        // The view may hold some of these too. Any that a passer has taken meanwhile are due in a further round.
+        let unsure = write.judge(|judge| judge.news())?;
         loop {
             let (scope, is_narrowed) = write.judge(|judge| judge.scope())?;
             let narrows = |judge: &mut Judge| judge.narrow() || judge.scope().1;
-            match news.open(write.open, &scope, keys) {
-                Err(Error::Blocked) if !is_narrowed && write.judge(narrows)? => {}
-                workspace => return Ok((workspace?, scope, is_narrowed)),
+            let mut needs = Needs::default();
+            if scope.weigh_news(&held, &mut needs)? && scope.weigh_news(&unsure, &mut needs)? {
+                keys.append(&mut needs.due.rows);
+                return Ok((workspace, scope, is_narrowed));
+            }
+            if is_narrowed || !write.judge(narrows)? {
+                return Err(Error::Blocked);
             }
         }
     }
@@ -130,7 +141,9 @@ impl Rounds<'_> {
         let Round { numbers, lines } = self.plan(&scope, is_narrowed, keys)?;
         let (write, splice, confirmed) = (self.write, &mut self.splice, self.confirmed);
         let request = Request::Script(Script { new: lines, ..Script::default() });
-        let (limits, queries) = (&write.limits, &Queries::default());
+        // It must end well before the deadline, which would end the whole write.
+        let run_time = self.took.max(LEAST_ROUND_TIME).min(write.limits.run_time / 2);
+        let (limits, queries) = (&Limits { run_time, ..write.limits }, &Queries::default());
         let ran =
             workspace.run_once_with(&request, limits, write.cancel, queries, Statements::Apart);
         // These are not the statements that the client wrote. Only a run of those can tell whether they fail.

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
 
 use meshrow_core::rows::{TableId, Value};
 use meshrow_model::Statement;
@@ -11,20 +12,18 @@ use meshrow_values::clock;
 
 use super::Passing;
 use super::access::Columns;
-use super::judge::{Judge, Own, Scope};
-use super::later::News;
+use super::judge::{Judge, Premises};
 use super::plan::{Part, Plan, plan};
 use super::quick::{Quick, try_out};
 use super::restrict::can_be_restricted;
 use super::rounds::Rounds;
+use super::scope::{Own, Scope};
 use super::splice::{Splice, key_hashes_of};
 use crate::rows::layout::Layout;
 use crate::sql::runner::Runner;
 use crate::workspace::queried::{Planner, Queries};
 use crate::workspace::sorted::Statements;
-use crate::{
-    Error, Limits, Line, Local, Request, Result, SCHEMA_CHANGED, Schema, Step, Workspace, timed_out,
-};
+use crate::{Error, Limits, Line, Local, Request, Result, SCHEMA_CHANGED, Schema, Step, Workspace};
 
 /// After it has started again this often, nothing passes that could make it do so once more.
 const MAX_SETBACKS: u32 = 2;
@@ -65,7 +64,7 @@ struct Lessons {
     setbacks: u32,
     /// The keys that the last wrote.
     own: Arc<[u64]>,
-    /// A round has failed, or peers' writes have kept it from moving to a later view.
+    /// A round has failed or taken too long, or peers' writes have kept it from moving to a later view.
     cannot_redo: bool,
     cannot_query: bool,
 }
@@ -75,8 +74,8 @@ struct Announced {
     schema: Arc<Schema>,
     plan: Arc<Plan>,
     quick: Option<Quick>,
-    /// Present if anything may have to be done again.
-    news: Option<News>,
+    /// Anything may have to be done again.
+    has_rounds: bool,
     queries: Queries,
 }
 
@@ -99,15 +98,23 @@ impl SlowWrite<'_> {
             let (_one_time, layouts) =
                 (clock::stop(Some(clock::time())), workspace.layouts().to_vec());
             // A round replaces effects by the statements that made them.
-            let has_rounds = announced.news.is_some();
-            let statements = if has_rounds { Statements::Apart } else { Statements::Mingled };
-            let (request, limits) = (self.request, &self.limits);
+            let statements =
+                if announced.has_rounds { Statements::Apart } else { Statements::Mingled };
+            let (request, limits, began) = (self.request, &self.limits, Instant::now());
             match workspace.run_once_with(request, limits, self.cancel, &queries, statements) {
                 Err(error) if queries.are_in_doubt(&error) => lessons.cannot_query = true,
-                local => match self.go_on(local?, layouts, announced, shadows, &mut lessons)? {
-                    Some(local) => return Ok(local),
-                    None => lessons.setbacks += 1,
-                },
+                local => {
+                    let first = (local?, began.elapsed());
+                    match self.go_on(first, layouts, announced, shadows, &mut lessons) {
+                        Ok(Some(local)) => return Ok(local),
+                        Ok(None) => {}
+                        Err(Error::Client(error)) if error.error == SCHEMA_CHANGED => {}
+                        Err(Error::Blocked) => lessons.cannot_redo = true,
+                        Err(error) => return Err(error),
+                    }
+                    shadows.forget();
+                    lessons.setbacks += 1;
+                }
             }
         }
     }
@@ -121,10 +128,17 @@ impl SlowWrite<'_> {
             Ok(Vec::new())
         })?;
         let (lines, is_last_try) = (self.lines(), lessons.setbacks >= MAX_SETBACKS);
-        let feed = self.passing.1.get().filter(|_| !is_last_try && !lessons.cannot_redo);
-        let redoes = feed.is_some();
+        let redoes = self.passing.is_heeded() && !is_last_try && !lessons.cannot_redo;
         let own = if is_last_try { Own::Any } else { Own::Guessed(lessons.own.clone()) };
         let whole = Arc::new(plan(workspace.layouts(), parts.as_deref()));
+        let is_known = |parts: &Vec<Part>| parts.iter().all(|it| !it.access.reads_unreplicated);
+        let premises = Premises {
+            catalog: schema.catalog().clone(),
+            tables: parts.as_ref().is_some_and(is_known).then(|| whole.keys().copied().collect()),
+            redoes,
+            may_start_again: !is_last_try,
+            keeps_old: self.limits.before_bytes > 0,
+        };
         let (mut parts, mut queries) = (parts.unwrap_or_default(), Planner::new(schema.catalog()));
         for (at, part) in parts.iter().enumerate().filter(|_| !lessons.cannot_query) {
             match lines.get(at) {
@@ -137,18 +151,16 @@ impl SlowWrite<'_> {
             try_out(&mut workspace, &statement, &self.limits, self.cancel)
         })?;
 
-        let scope = Scope { plan: whole.clone(), own: own.clone() };
-        let mut judge = Judge::new(scope, redoes, self.limits.before_bytes > 0);
-        if let Some(quick) = &quick {
+        let scope = Scope { plan: whole.clone(), own: own.clone(), quick_tables: Arc::default() };
+        let narrower = quick.as_ref().map(|quick| {
             (0..parts.len()).filter(|at| quick.has(*at)).for_each(|at| parts[at] = Part::default());
             let plan = Arc::new(plan(workspace.layouts(), Some(&parts)));
-            judge.may_narrow(Scope { plan, own }, quick.tables.clone());
-        }
+            Scope { plan, own, quick_tables: quick.tables[..].into() }
+        });
         let has_rounds =
             quick.is_some() || redoes && whole.values().any(|it| !it.redone.is_empty());
-        let news = feed.filter(|_| has_rounds).map(|it| News::new(it.follow()));
-        self.passing.begin(judge);
-        Ok(Announced { queries: queries.finish(), schema, plan: whole, quick, news })
+        self.passing.begin(Judge::new(scope, narrower, premises));
+        Ok(Announced { queries: queries.finish(), schema, plan: whole, quick, has_rounds })
     }
 
     /// A script's statements that run, and whether each has been rehearsed.
@@ -200,12 +212,12 @@ impl SlowWrite<'_> {
         (0..count).map(part).collect()
     }
 
-    /// Takes the first run. Gives nothing if it must start again.
+    /// Takes the first run, with the time that it took. Gives nothing if it must start again.
     fn go_on(
         &self,
-        mut local: Local,
+        (mut local, took): (Local, Duration),
         layouts: Vec<Arc<Layout>>,
-        Announced { schema, plan, quick, news, .. }: Announced,
+        Announced { schema, plan, quick, .. }: Announced,
         shadows: &mut dyn ShadowMaker,
         lessons: &mut Lessons,
     ) -> Result<Option<Local>> {
@@ -226,17 +238,12 @@ impl SlowWrite<'_> {
         shadows.begin(&mut local, repeats > lessons.own.len() / 16);
         let confirmed = self.lines().iter().filter(|(_, is_rehearsed)| *is_rehearsed).count();
         let splice = Splice::new(layouts);
-        match (Rounds { write: self, shadows, local, confirmed, schema, splice, news, quick }).run()
-        {
-            Err(Error::Client(error)) if error.error == SCHEMA_CHANGED => {}
-            Err(Error::Blocked) => lessons.cannot_redo = true,
-            local => return local.map(Some),
-        }
-        shadows.forget();
-        Ok(None)
+        Rounds { write: self, shadows, local, took, confirmed, schema, splice, quick }
+            .run()
+            .map(Some)
     }
 
     pub(super) fn judge<T>(&self, look: impl FnOnce(&mut Judge) -> T) -> Result<T> {
-        self.passing.with(look).ok_or_else(|| Error::Client(timed_out()))
+        self.passing.with(look)
     }
 }

@@ -232,13 +232,23 @@ impl AsRef<[u8]> for Finished {
 
 /// The kind of file system, as `statfs` gives it.
 pub const EXT4: u32 = 0xef53;
+const XFS: u32 = 0x5846_5342;
+const TMPFS: u32 = 0x0102_1994;
 
-/// Whether changing a file's bytes needs no room. Where it does, as on Btrfs and ZFS, a write to a map
+/// Whether changing the bytes of a file that nobody has copied needs no room. Where it does, as on Btrfs and ZFS, a write to a map
 /// would end the process once the disk is full.
 pub fn overwrites_in_place(path: &Path) -> bool {
-    const EXT4_XFS_TMPFS: [u32; 3] = [EXT4, 0x5846_5342, 0x0102_1994];
+    is_on(path, &[EXT4, XFS, TMPFS])
+}
+
+/// The same for a file that has a name. On XFS a copy shares its blocks, and may be made at any time.
+pub fn always_overwrites_in_place(path: &Path) -> bool {
+    is_on(path, &[EXT4, TMPFS])
+}
+
+fn is_on(path: &Path, kinds: &[u32]) -> bool {
     cfg!(target_os = "linux")
-        && rustix::fs::statfs(path).is_ok_and(|it| EXT4_XFS_TMPFS.contains(&(it.f_type as u32)))
+        && rustix::fs::statfs(path).is_ok_and(|it| kinds.contains(&(it.f_type as u32)))
 }
 
 #[cfg(test)]

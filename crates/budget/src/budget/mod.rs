@@ -20,7 +20,10 @@ mod work;
 
 pub use self::descriptors::{check_files, socket_ceiling};
 pub use self::disk::Appetite;
-pub use self::disk::{Claim, EXT4, ScratchFile, check_growth, free_disk, overwrites_in_place};
+pub use self::disk::{
+    Claim, EXT4, ScratchFile, always_overwrites_in_place, check_growth, free_disk,
+    overwrites_in_place,
+};
 pub use self::disk::{check_room, is_half_unclaimed};
 pub(crate) use self::effort::{NOTED_BYTES, note_value};
 pub use self::effort::{

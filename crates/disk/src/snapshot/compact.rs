@@ -14,7 +14,7 @@ use super::check_room;
 use super::moment::Moment;
 use crate::large::{Ready, Staged, Unlogged};
 use crate::writer::Writer;
-use crate::writer::command::{CutWal, Look, ShowCompacted};
+use crate::writer::command::{CutWal, GiveBackRoom, Look, ShowCompacted};
 use crate::{Error, Run};
 
 /// How long to wait for the checkpoint that cuts the file. After that a later one does.
@@ -66,17 +66,26 @@ impl Run {
         let needed = 2 * file.path().metadata()?.len();
         let mut db = Database::open_scratch(file.path())?;
         db.order_schema_like(&{ original })?;
-        if check_room(&self.shared.db_path, needed).is_err() {
-            // Those two may still have the room that the last large write took.
-            self.await_cut()?;
-            check_room(&self.shared.db_path, needed)?;
-        }
+        self.make_room(&self.shared.db_path, needed);
+        check_room(&self.shared.db_path, needed)?;
         // Or it could undo a build that ends meanwhile.
         db.build_indexes()?;
         let staged = Staged { db, _file: Some(file), donor: fleet_state, position };
         let _alone = self.shared.rearranging.write();
         let ready = staged.approach(&self.link(), Durability::Synced, || true)?;
         self.ask(ShowCompacted(ready, began))?
+    }
+
+    /// If the disk at `path` lacks these bytes, has the WAL and the page journal give back theirs. A large write or a
+    /// recovery leaves them long, and only further commits would end that. This blocks.
+    pub(super) fn make_room(&self, path: &Path, bytes: u64) {
+        let began = Instant::now();
+        while check_room(path, bytes).is_err()
+            && began.elapsed() < CUT_TIME
+            && self.ask(GiveBackRoom(began.elapsed())).is_ok_and(|is_done| !is_done)
+        {
+            std::thread::sleep(CUT_PAUSE);
+        }
     }
 
     fn await_cut(&self) -> Result<(), Error> {
@@ -128,5 +137,15 @@ pub fn cut(writer: &mut Writer, waited: Duration) -> Result<bool, Error> {
         true => db.cut_wal()?,
         false => db.look_at_held_read().map(|()| false)?,
     };
-    Ok(is_cut || waited > READS_TIME && db.wal_held_for() > Some(READS_TIME))
+    Ok(is_cut || is_held(db, waited))
+}
+
+/// The same, until the page journal has ended too.
+pub fn give_back_room(writer: &mut Writer, waited: Duration) -> Result<bool, Error> {
+    let are_patches_gone = writer.replica.db.hurry_patches()?;
+    Ok(cut(writer, waited)? && are_patches_gone || is_held(&writer.replica.db, waited))
+}
+
+fn is_held(db: &Database, waited: Duration) -> bool {
+    waited > READS_TIME && db.wal_held_for() > Some(READS_TIME)
 }

@@ -25,7 +25,7 @@ impl<'scope> Snapshots<'scope, '_> {
         let direct_install = if self.replaces { None } else { adopt::begin(context)? };
         let merges = !self.replaces && direct_install.is_none();
         memory::give_back();
-        self.receiving = Some(Receiving::new(context.dir, manifest.clone(), direct_install)?);
+        self.receiving = Some(Receiving::new(context, manifest.clone(), direct_install)?);
         let Some(Progress::Fetching { from, .. }) = self.transfer.progress(self.now()) else {
             return Ok(());
         };

@@ -88,7 +88,9 @@ pub fn merge_changes(
     let _no_trimming = context.run.shared.trimming.read();
     let (scratch, began) = (context.dir.scratch(), Instant::now());
     // The pages that change, all of them again in the WAL, and the growth of the live file.
-    chunk_spool::check_room(&scratch, context.run.shared.stats.lock().db_bytes * 5 / 2)?;
+    let needed = context.run.shared.stats.lock().db_bytes * 5 / 2;
+    context.run.make_room(&scratch, needed);
+    chunk_spool::check_room(&scratch, needed)?;
     let Moment { pages, fleet_state, position } = Moment::take(context.run)?;
     let sequel = begin_sequel(context, &fleet_state, &manifest)?;
     // The image's first chunks come slowly, on a new connection.

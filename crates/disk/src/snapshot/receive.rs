@@ -8,8 +8,8 @@ use meshrow_core::transfer::{CHUNK_BYTES, Manifest};
 use meshrow_core::txn::Txn;
 use meshrow_store::{Arrived, DirectInstall, StagedFile};
 
+use super::Context;
 use super::chunk_spool::{self, Unpacker};
-use crate::Directory;
 
 /// No donor sends this much log.
 pub const MAX_TAIL: u64 = 32 << 20;
@@ -35,7 +35,7 @@ pub struct Received {
 
 impl Receiving {
     pub fn new(
-        dir: &Directory,
+        Context { dir, run, .. }: &Context,
         manifest: Manifest,
         direct_install: Option<DirectInstall>,
     ) -> io::Result<Self> {
@@ -45,10 +45,11 @@ impl Receiving {
         // The chunks and the growth of the live file, and else a staged file and its pages in the WAL.
         let (size, halves) = (manifest.db_bytes, if direct_install.is_some() { 1 } else { 5 });
         let growth = size.saturating_sub(dir.db_path().metadata()?.len());
-        chunk_spool::check_room(
-            &dir.scratch(),
-            (size / 2).saturating_mul(halves).saturating_add(growth),
-        )?;
+        let needed = (size / 2).saturating_mul(halves).saturating_add(growth);
+        if direct_install.is_none() {
+            run.make_room(&dir.scratch(), needed);
+        }
+        chunk_spool::check_room(&dir.scratch(), needed)?;
         let pages = match direct_install {
             Some(direct_install) => Pages::Grafted(Box::new(direct_install)),
             None => Pages::Staged(StagedFile::create(&dir.scratch())?),

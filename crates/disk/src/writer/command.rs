@@ -133,6 +133,7 @@ commands! {
     Drain -> () = Writer::drain;
     Settle -> () = settle;
     CutWal(waited: Duration) -> bool = compact::cut;
+    GiveBackRoom(waited: Duration) -> bool = compact::give_back_room;
     NoteChecked -> () = scrub::note_checked;
     ShowFile -> () = run::show_file;
     HideFile -> () = run::hide_file;

@@ -9,7 +9,6 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use super::journal::Folder;
-use super::repair::write_again;
 use super::wal::WAL_HEADER;
 use crate::file::mapped::Mapped;
 
@@ -26,8 +25,6 @@ pub(super) struct Job {
     pub wal: Mapped,
     pub folder: Folder,
     pub current: u64,
-    /// Pages that a sync of an earlier run may have lost, in order.
-    pub unsynced: Vec<u32>,
     pub page_size: u64,
     pub filled_in: Duration,
 }
@@ -78,7 +75,6 @@ impl Job {
     fn sync(&self, told: &Receiver<f64>) -> io::Result<()> {
         let (main, len, began) = (&self.main, self.main.file().metadata()?.len(), Instant::now());
         let time = LONGEST.min(self.filled_in.mul_f64(TIME_SHARE));
-        let mut unsynced = self.unsynced.iter().copied().peekable();
         let mut due = 0.0;
         for offset in (0..len).step_by(STEP as usize) {
             let part = offset as f64 / len as f64;
@@ -90,11 +86,8 @@ impl Job {
                 };
             }
             if due == f64::INFINITY {
-                main.synced(write_again(main, unsynced))?;
                 return main.sync().and_then(|()| self.sync_wal_header());
             }
-            let is_in_step = |page: &u32| u64::from(*page) * self.page_size <= offset + STEP;
-            main.synced(write_again(main, std::iter::from_fn(|| unsynced.next_if(is_in_step))))?;
             main.synced(crate::file::copy::write_out(main.file(), offset, STEP, true))?;
         }
         // A whole sync would write, all at once, every page that has changed again since its step.

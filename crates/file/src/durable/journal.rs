@@ -27,9 +27,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 use zstd::bulk::Decompressor;
 
 use super::bundle::{Bundle, Packer, Packing, put_head, take_head};
-use super::patch;
 use super::wal::{Generation, beside};
-use crate::integrity::checksums;
 use crate::{Error, Result};
 
 const PLAIN: u64 = 1;
@@ -188,10 +186,6 @@ impl Journal {
         for number in [format, generation, frames.into(), page_size as u64, pages.into()] {
             put_varint(&mut self.buffer, number);
         }
-    }
-
-    pub fn add(&mut self, page: u32, older: &[&[u8]], new: &[u8]) -> io::Result<()> {
-        self.add_runs(page, checksums::hash(new), |out| patch::diff(older, new, out))
     }
 
     /// Adds the patch that `write` gives, which leads to a page with this hash.

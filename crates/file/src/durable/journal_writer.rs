@@ -39,7 +39,7 @@ pub(super) struct JournalWriter {
 }
 
 impl JournalWriter {
-    pub fn start(path: &Path, stills: Stills, unsynced: Vec<u32>) -> Result<Self> {
+    pub fn start(path: &Path, stills: Stills, unsynced: &[u32]) -> Result<Self> {
         let pins = [file::connect_unsynced(path)?, file::connect_unsynced(path)?];
         pin(&pins[0])?;
         let (conn, main) = (file::connect_unsynced(path)?, Mapped::open(path)?);
@@ -161,6 +161,15 @@ impl JournalWriter {
         Ok(())
     }
 
+    /// Leaves the file as any SQLite would, with no journals.
+    pub fn close(&mut self) -> Result<()> {
+        self.recorder.lock().close(|verified| {
+            self.pins.iter().try_for_each(unpin)?;
+            self.main.guard().on_close();
+            verified.copy(&self.conn)
+        })
+    }
+
     /// Journals all that has been committed.
     pub fn record(&self) -> Result<()> {
         self.last_commit().and_then(|(commit, frames)| self.record_to(commit, frames))
@@ -214,7 +223,7 @@ pub(super) struct Outcome {
     pub copied: u32,
 }
 
-fn checkpoint(conn: &Connection, mode: &str) -> Result<Outcome> {
+pub(super) fn checkpoint(conn: &Connection, mode: &str) -> Result<Outcome> {
     let mut pragma = conn.prepare_cached(&format!("PRAGMA main.wal_checkpoint({mode})"))?;
     let (held, frames, copied): (bool, i64, i64) = pragma.query_row([], |row| row.try_into())?;
     Ok(Outcome { held, frames: frames.try_into().ok(), copied: copied.max(0) as u32 })

@@ -43,6 +43,7 @@ mod repair;
 mod rescue;
 mod saved_checksums;
 pub(crate) mod second_names;
+mod settling;
 mod shown;
 mod spare_pages;
 mod state;
@@ -206,7 +207,7 @@ impl Checkpointer {
         let page_size: u32 = writer.pragma_query_value(None, "page_size", |row| row.get(0))?;
         let stills = Stills::default();
         let journal_writer =
-            Arc::new(Mutex::new(JournalWriter::start(path, stills.clone(), unsynced)?));
+            Arc::new(Mutex::new(JournalWriter::start(path, stills.clone(), &unsynced)?));
         let recorder = journal_writer.lock().recorder.clone();
         let journalled = journal_writer.lock().journalled.clone();
         let loans = journal_writer.lock().loans.clone();
@@ -627,6 +628,11 @@ impl Checkpointer {
         self.journal_writer.lock().record().map(|()| true)
     }
 
+    /// Has the journals end as soon as the log starts over. Says whether they take next to no room already.
+    pub fn hurry_journals(&self) -> Result<bool> {
+        self.recorder.lock().hurry()
+    }
+
     /// Finds out whether the read that held the log has ended, though little has been written since.
     /// It may take a few calls, with time between them for the thread to copy.
     pub fn look_at_held_read(&mut self, writer: &Connection) -> Result<()> {
@@ -647,7 +653,8 @@ impl Checkpointer {
         self.gaps.on_started_over();
     }
 
-    /// Stops, and leaves the file as any SQLite would: synced, and with no journal or lockout.
+    /// Stops, and leaves the file as any SQLite would: synced, and with no journal or lockout. After a
+    /// failure it is as a kill would leave it.
     pub fn close(mut self) -> Result<()> {
         // A batch that was discarded leaves nothing to close.
         let _ = self.drain();
@@ -661,10 +668,8 @@ impl Checkpointer {
         }
         self.main.record_commits_with(None);
         self.parking(&self.stage.file.lock()).unpark()?;
-        self.recorder.lock().close()?;
-        // Its reads would be in the way.
+        self.journal_writer.lock().close()?;
         drop(self.journal_writer);
-        self.main.guard().on_close();
         self.lockout.lower()?;
         crate::file::empty_wal(&self.stage.file.lock())?;
         Ok(self.lockout.keep_wal()?)

@@ -70,6 +70,11 @@ impl Notes {
         (self.upcoming, self.covered) = (pages, frames);
     }
 
+    /// Time has passed since those pages were checked, in which a bit may have flipped.
+    pub(super) fn doubt(&mut self) {
+        self.upcoming.iter_mut().for_each(|it| it.is_checked = false);
+    }
+
     /// Takes the pages of just these frames, if it still has them all, and none is past a database of `len`.
     pub(super) fn take_pages(&mut self, frames: Range<u32>, len: u32) -> Option<Vec<Upcoming>> {
         let fits = self.upcoming.first().is_some_and(|it| it.page <= len);

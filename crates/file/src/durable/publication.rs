@@ -22,6 +22,7 @@ use super::commit::{RawCommit, check_fit};
 use super::growth;
 use super::hold::{Hold, commit_nothing, wal_changed};
 use super::still::PageSnapshot;
+use crate::file::cold::ask_for_pages;
 use crate::file::copy::WriteBehind;
 use crate::integrity::checksums::{Checksum, Checksums, checksum};
 use crate::{Error, Result, budget, file};
@@ -214,6 +215,7 @@ impl Publication {
                 .push(page);
         }
         for run in alike.chunk_by(|a, b| a + 1 == *b).flat_map(|run| run.chunks(LOT_BYTES / size)) {
+            ask_for_pages(&hold.main, run, size);
             lot.resize(run.len() * size, 0);
             new.read(u64::from(run[0] - 1) * size as u64, &mut lot)?;
             for (&page, bytes) in run.iter().zip(lot.chunks(size)) {

@@ -5,7 +5,6 @@
 //! database: no checkpoint or repair keeps it current, and the file may or may not lose it. A page that
 //! enters the database is therefore journalled whole, whatever the file has in its place.
 
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
@@ -18,13 +17,15 @@ use super::journal::{Folder, Journal, Mark};
 use super::journal_limits::JournalLimits;
 use super::journal_writer::{committed_frames, damaged};
 use super::notes::{Note, Upcoming};
-use super::patch::{Mask, can_build_on};
-use super::repair::{settle, write_again};
+use super::patch::{self, Mask, can_build_on};
+use super::repair::write_again;
+use super::settling::Verified;
 use super::still::Stills;
 use super::wal::{FRAME_HEADER, Wal, beside};
 use crate::durable::drain::Drain;
+use crate::file::cold::ask_for_pages;
 use crate::file::mapped::{Mapped, prefetch};
-use crate::integrity::checksums;
+use crate::integrity::checksums::{self, Checksums};
 use crate::{Error, Result};
 
 /// Frames' headers are asked for this far ahead of their use.
@@ -32,6 +33,8 @@ const HEADERS_AHEAD: u32 = 16;
 /// Patches are made for this many pages at a time, and the memory for this many is kept.
 const LOT_PAGES: usize = 4096;
 const KEPT_PAGES: usize = 64 << 10;
+/// Journals of less than this are not worth a sync of the file.
+const SLIGHT_BYTES: u64 = 1 << 20;
 
 pub struct Recorder {
     main: Mapped,
@@ -40,8 +43,6 @@ pub struct Recorder {
     journal: Journal,
     /// What earlier runs left in their journals.
     inherited_bytes: u64,
-    /// The pages that those name.
-    unsynced: Vec<u32>,
     mark: Mark,
     /// The last journalled frame of each page in this generation of the log, unless the page has
     /// left the database since.
@@ -58,6 +59,8 @@ pub struct Recorder {
     /// Of the journals that it will remove.
     flushing_bytes: u64,
     journal_began: Instant,
+    /// Other work waits for the journals' room.
+    is_hurried: bool,
     stills: Stills,
     /// The journals keep to its room too.
     drain: Arc<Drain>,
@@ -70,7 +73,7 @@ impl Recorder {
         conn: &Connection,
         path: &Path,
         stills: Stills,
-        unsynced: Vec<u32>,
+        unsynced: &[u32],
     ) -> Result<Self> {
         let number = |pragma| conn.pragma_query_value(None, pragma, |row| row.get::<_, u32>(0));
         let (page_size, pages) = (number("page_size")? as usize, number("page_count")?);
@@ -80,10 +83,12 @@ impl Recorder {
             inherited_bytes += folder.path(number).metadata()?.len().max(1 << 20);
         }
         if inherited_bytes == 0 {
-            settle(&folder, &main, Some(&wal))?;
+            Verified::check(&main, Some(&wal))?.sync()?.remove_journals(&folder)?;
         } else {
             // The patches build on the file, and whoever copied that here may not have synced it.
             main.sync()?;
+            // The kernel now keeps them until they are written, so no other program reads the disk's.
+            main.synced(write_again(&main, unsynced))?;
         }
         folder.create(&beside(path, "-wal"))?;
         let mut recorder = Self {
@@ -93,7 +98,6 @@ impl Recorder {
             wal,
             folder,
             inherited_bytes,
-            unsynced,
             frames: HashMap::default(),
             masks: HashMap::default(),
             fewest_pages: pages,
@@ -101,6 +105,7 @@ impl Recorder {
             flush: None,
             flushing_bytes: 0,
             journal_began: Instant::now(),
+            is_hurried: false,
             stills,
             drain: Drain::of(path),
             failure: None,
@@ -123,18 +128,25 @@ impl Recorder {
         recorded
     }
 
-    /// Leaves the file as any SQLite would, with no journals.
-    pub(super) fn close(&mut self) -> Result<()> {
+    /// Removes the journals, unless the log is damaged, or `copy` or a sync fails.
+    pub(super) fn close(
+        &mut self,
+        copy: impl FnOnce(Verified<'_>) -> Result<Verified<'_>>,
+    ) -> Result<()> {
         self.stills.spoil();
         self.main.checksums().notes.lock().expect(Vec::new(), None);
         self.flush.iter().for_each(Flush::hurry);
         // A failure of the flush or of the journal matters no more, once the files are synced.
         let _ = self.end_flush();
-        if self.main.checksums().met_damage() {
-            return Err(damaged());
-        }
-        write_again(&self.main, self.unsynced.drain(..))?;
-        settle(&self.folder, &self.main, Some(&self.wal))
+        copy(Verified::check(&self.main, Some(&self.wal))?)?.sync()?.remove_journals(&self.folder)
+    }
+
+    /// Counts the journals as full, unless they are slight. Says whether they are, with all older ones gone.
+    pub(super) fn hurry(&mut self) -> Result<bool> {
+        self.flush.iter().for_each(Flush::hurry);
+        self.end_finished_flush()?;
+        self.is_hurried = self.inherited_bytes + self.journal.bytes >= SLIGHT_BYTES;
+        Ok(!self.is_hurried && self.flush.is_none())
     }
 
     /// The number of the journal being written, and how many whole records it has.
@@ -148,9 +160,7 @@ impl Recorder {
 
     /// The first record of a run has whole pages, since it does not know what was journalled last.
     fn write_record(&mut self, end: u32, first: bool) -> Result<()> {
-        if self.flush.as_ref().is_some_and(Flush::is_finished) {
-            self.end_flush()?;
-        }
+        self.end_finished_flush()?;
         self.hurry_if_short_of_room();
         let file = self.wal.clone();
         let Some(wal) = Wal::open(&file)? else {
@@ -174,6 +184,8 @@ impl Recorder {
         }
         if fresh || end > self.mark.frames {
             self.write_patches(&wal, end, first)?;
+        } else {
+            self.main.checksums().notes.lock().doubt();
         }
         if turn { self.start_flush() } else { Ok(()) }
     }
@@ -215,6 +227,7 @@ impl Recorder {
             (self.mark.page_size, changed.chunk_by(|a, b| a.page == b.page).count());
         let (mut pages, mut upcoming) =
             (Vec::with_capacity(count.min(LOT_PAGES)), Vec::with_capacity(count));
+        let mut compared = Vec::new();
         self.journal.start_record(self.mark, self.drain.packing());
         for versions in changed.chunk_by(|a, b| a.page == b.page) {
             let Version { page, frame: last, .. } = versions[versions.len() - 1];
@@ -228,6 +241,7 @@ impl Recorder {
             let mask = old.and_then(|_| {
                 versions.iter().try_fold(Mask::default(), |all, it| Some(all | it.note?.changed?))
             });
+            compared.extend((earlier.is_none() && old.is_some() && mask.is_none()).then_some(page));
             let is_copied =
                 |frame| !self.may_be_copying && self.main.checksums().is_in_file(page, frame);
             let earlier = earlier.filter(|it| !is_copied(*it));
@@ -240,8 +254,15 @@ impl Recorder {
             pages.push(History { old, versions, mask });
             if pages.len() == LOT_PAGES || upcoming.len() == count {
                 let first = upcoming.len() - pages.len();
-                add_patches(&mut self.journal, &pages, &mut upcoming[first..])?;
+                ask_for_pages(&self.main, &compared, page_size);
+                add_patches(
+                    &mut self.journal,
+                    self.main.checksums(),
+                    &pages,
+                    &mut upcoming[first..],
+                )?;
                 pages.clear();
+                compared.clear();
             }
         }
         self.journal.finish_record()?;
@@ -250,8 +271,10 @@ impl Recorder {
     }
 
     fn is_full(&self) -> bool {
-        self.limits()
-            .is_full(self.inherited_bytes + self.journal.bytes, self.journal_began.elapsed())
+        self.is_hurried
+            || self
+                .limits()
+                .is_full(self.inherited_bytes + self.journal.bytes, self.journal_began.elapsed())
     }
 
     fn limits(&self) -> JournalLimits {
@@ -265,11 +288,10 @@ impl Recorder {
             wal: self.wal.clone(),
             folder: self.folder.clone(),
             current: self.journal.number,
-            unsynced: std::mem::take(&mut self.unsynced),
             page_size: self.mark.page_size as u64,
             filled_in: std::mem::replace(&mut self.journal_began, Instant::now()).elapsed(),
         };
-        self.flush = Some(Flush::start(job)?);
+        (self.flush, self.is_hurried) = (Some(Flush::start(job)?), false);
         self.hurry_if_short_of_room();
         Ok(())
     }
@@ -277,6 +299,10 @@ impl Recorder {
     fn hurry_if_short_of_room(&self) {
         let most = self.limits().while_syncing(self.flushing_bytes);
         self.flush.iter().for_each(|flush| flush.keep_ahead_of(self.journal.bytes, most));
+    }
+
+    fn end_finished_flush(&mut self) -> Result<()> {
+        if self.flush.as_ref().is_some_and(Flush::is_finished) { self.end_flush() } else { Ok(()) }
     }
 
     fn end_flush(&mut self) -> Result<()> {
@@ -311,30 +337,37 @@ impl History<'_> {
     }
 }
 
-/// It also checks the changed words of each page that has only one new version, while they are at hand.
+/// It checks all that it journals. A patch with a flipped bit would keep every later one from mending the file.
 fn add_patches(
     journal: &mut Journal,
+    checksums: &Checksums,
     pages: &[History<'_>],
     upcoming: &mut [Upcoming],
-) -> io::Result<()> {
+) -> Result<()> {
     let mut older = Vec::new();
     for (at, History { old, versions, mask }) in pages.iter().enumerate() {
         pages.get(at + 4).inspect(|it| it.prefetch());
         let Some((last, between)) = versions.split_last() else { continue };
         let whole = || checksums::hash(last.bytes);
-        let is_sound =
-            |(mask, note): (Mask, &Note)| mask.hash(last.bytes, whole) == note.words_hash;
-        upcoming[at].is_checked &= between.is_empty() && mask.zip(last.note).is_some_and(is_sound);
+        let check = |is_sound| checksums.judge(is_sound).then_some(()).ok_or_else(damaged);
         if let Some((mask, note)) = mask.zip(last.note) {
+            // The note has a hash of just the words that its own commit changed.
+            check(match between {
+                [] => mask.hash(last.bytes, whole) == note.words_hash,
+                _ => whole() == note.hash,
+            })?;
             journal.add_runs(last.page, note.hash, |out| mask.patch(last.bytes, out))?;
             continue;
         }
+        let hash = whole();
+        check(checksums::from_hash(hash) == checksums.of_frame(last.frame))?;
+        upcoming[at].is_checked = false;
         older.clear();
         if let Some(old) = old.filter(|old| can_build_on(old)) {
             // Another program may checkpoint any commit in between, if a power cut ends the log there.
             older.extend(between.iter().map(|it| it.bytes).chain([old]));
         }
-        journal.add(last.page, &older, last.bytes)?;
+        journal.add_runs(last.page, hash, |out| patch::diff(&older, last.bytes, out))?;
     }
     Ok(())
 }

@@ -18,10 +18,12 @@ use memmap2::Mmap;
 
 use super::journal::{self, Folder, Record, each_patch, if_there, last_hashes};
 use super::lockout::{self, Lockout};
+use super::settling::Verified;
 use super::state::{State, Verdict};
 use super::wal::{Frame, Wal, beside};
 use super::{patch, saved_checksums, second_names};
 use crate::durable::drain::Drain;
+use crate::file::cold::ask_for_pages;
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::{self, Checksum, Found, checksum};
 use crate::integrity::imprint;
@@ -29,12 +31,14 @@ use crate::{Error, Result, file};
 
 /// Pages are mended this many bytes at a time, each lot with one scan of the journals.
 const MEND_BYTES: usize = 64 << 20;
+/// So many pages that are to be written again are asked of the disk together.
+const ASKED_PAGES: usize = 1024;
 
 /// A whole file, whose every read is checked from now on.
 pub struct Repaired {
     pub lockout: Lockout,
     /// The pages that earlier runs' journals name, in order. A sync that such a run saw fail left
-    /// them clean in the kernel's cache, so they must be written again before those journals go.
+    /// them clean in the kernel's cache, so they must be written again before other programs read them.
     pub unsynced: Vec<u32>,
     /// Whether some pages were not read. Their checksums are still known.
     pub is_unchecked: bool,
@@ -91,24 +95,28 @@ pub fn consolidate(path: &Path) -> Result<bool> {
         return Ok(true);
     };
     let (main, wal) = (Mapped::open(path)?, if_there(Mapped::open(&beside(path, "-wal")))?);
-    write_again(&main, unsynced.into_iter())?;
-    settle(&Folder::of(path), &main, wal.as_ref())?;
-    let emptied = file::connect_unsynced(path).and_then(|conn| file::empty_wal(&conn));
+    write_again(&main, &unsynced)?;
+    let (mut verified, conn) =
+        (Verified::check(&main, wal.as_ref())?, file::connect_unsynced(path));
+    if let Ok(conn) = &conn {
+        verified = verified.copy(conn)?;
+    }
+    verified.sync()?.remove_journals(&Folder::of(path))?;
+    // The file may have lacked the journals' room to take the rest.
+    let emptied = conn.and_then(|conn| file::empty_wal(&conn));
     let is_empty = wal.is_none_or(|wal| wal.file().metadata().is_ok_and(|it| it.len() <= 1));
     lockout.keep_wal()?;
     Ok(emptied.is_ok() && is_empty)
 }
 
 /// Makes a closed file an ordinary one, which any SQLite may write to and which the node next takes
-/// as it is. It is repaired first if it can be.
+/// as it is. It is repaired first if it can be, and otherwise loses its journals all the same.
 pub fn remove_imprint(path: &Path) -> Result<()> {
     match repair(path) {
         Ok(()) | Err(Error::Damaged(_)) => {}
         Err(error) => return Err(error),
     }
     let main = Mapped::open(path)?;
-    let wal = if_there(Mapped::open(&beside(path, "-wal")))?;
-    settle(&Folder::of(path), &main, wal.as_ref())?;
     file::empty_wal(&file::connect_unsynced(path)?)?;
     if if_there(beside(path, "-wal").metadata())?.is_some_and(|wal| wal.len() > 0) {
         return Err(Error::Storage("another program is reading data.db".into()));
@@ -118,6 +126,7 @@ pub fn remove_imprint(path: &Path) -> Result<()> {
         main.file().write_all_at(&header, 0)?;
     }
     main.sync()?;
+    Folder::of(path).remove()?;
     Ok(lockout::remove(path)?)
 }
 
@@ -323,7 +332,12 @@ fn bring_back(
     if purpose == Purpose::Read {
         return Ok(Vec::new());
     }
-    // All that a failed sync may have lost is written again, now or before the journals go.
+    // All that a failed sync may have lost is written again before the file is used.
+    let mut unsynced = Vec::from_iter(named.into_iter().map(|(page, _)| page));
+    if main.has_failed_to_sync() {
+        // So the next sync shows whether the disk takes them now.
+        write_again(main, &std::mem::take(&mut unsynced))?;
+    }
     wal_file.iter().chain([main]).for_each(Mapped::forget_sync_failure);
     if let Some((file, wal)) = wal_file.as_ref().zip(wal.as_ref()).filter(|_| kept > 0) {
         write_wal_again(file, wal.offset(kept as u32))?;
@@ -332,11 +346,11 @@ fn bring_back(
         lockout.forget_index()?;
     }
     if journals.is_empty() || choice.mended && journalled.verdict() != Verdict::Broken {
-        return Ok(named.into_iter().map(|(page, _)| page).collect());
+        return Ok(unsynced);
     }
     // The journals are damaged, or another program has checkpointed past them.
-    write_again(main, 1..found.checksums.len() as u32)?;
-    settle(&folder, main, wal_file.as_ref())?;
+    write_again(main, &Vec::from_iter(1..found.checksums.len() as u32))?;
+    Verified::check(main, wal_file.as_ref())?.sync()?.remove_journals(&folder)?;
     Ok(Vec::new())
 }
 
@@ -453,10 +467,11 @@ fn write_wal_again(wal: &Mapped, bytes: usize) -> io::Result<()> {
 }
 
 /// Writes pages of the file over themselves, so that the next sync is sure to take them to the disk.
-pub(super) fn write_again(main: &Mapped, pages: impl Iterator<Item = u32>) -> io::Result<()> {
+pub(super) fn write_again(main: &Mapped, pages: &[u32]) -> io::Result<()> {
     let (checksums, mut copy) = (main.checksums(), Vec::new());
     let Some(size) = checksums.page_size() else { return Ok(()) };
-    for page in pages {
+    let lots = pages.chunks(ASKED_PAGES).inspect(|lot| ask_for_pages(main, lot, size));
+    for &page in lots.flatten() {
         let (_writing, at) = (checksums.writing.lock(), (page as usize - 1) * size);
         let Some(bytes) = main.bytes(at, size)? else { continue };
         bytes.clone_into(&mut copy);
@@ -466,14 +481,6 @@ pub(super) fn write_again(main: &Mapped, pages: impl Iterator<Item = u32>) -> io
         main.file().write_all_at(&copy, at as u64)?;
     }
     Ok(())
-}
-
-/// Makes the file and its log stand alone, as any SQLite leaves them, and removes the journals.
-pub(super) fn settle(folder: &Folder, main: &Mapped, wal: Option<&Mapped>) -> Result<()> {
-    wal.map(Mapped::sync).transpose()?;
-    main.sync()?;
-    saved_checksums::save(&folder.saved_checksums(), &main.checksums().of_last_commit());
-    Ok(folder.remove()?)
 }
 
 #[allow(unsafe_code)]

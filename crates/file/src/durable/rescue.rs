@@ -62,7 +62,10 @@ pub fn rescue(path: &Path, copy: &Path, keeps_damage: bool) -> Result<Option<Res
         return Err(Error::Damaged(why.into()));
     }
     let wal = beside(copy, "-frames");
-    io::copy(&mut file, &mut File::create_new(copy)?)?;
+    // The copy is changed through a map, so it must have blocks of its own. `io::copy` may share the file's.
+    let mut own = File::create_new(copy)?;
+    io::copy(&mut file, &mut own as &mut dyn io::Write)?;
+    drop(own);
     let mut frames = File::create_new(&wal)?;
     if let Some(mut original) = original {
         io::copy(&mut original, &mut frames)?;

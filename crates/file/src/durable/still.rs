@@ -17,7 +17,7 @@ use rusqlite::Connection;
 
 use super::hold::Hold;
 use super::state::ask_for;
-use crate::file::cold::Passage;
+use crate::file::cold::{Passage, ask_for_pages};
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::{Checksum, Checksums, checksum};
 use crate::integrity::{alarm, imprint};
@@ -151,7 +151,7 @@ impl PageSnapshot {
             if self.passage.is_none() {
                 ask_for(&self.main, std::mem::replace(&mut asked, until)..until);
             }
-            self.read(offset, &mut part).map_err(damage_or_failure)?;
+            self.read(offset, &mut part).map_err(|error| self.blame(error))?;
             let pages =
                 ((offset / self.page_bytes()) as u32 + 1..).take(part.len() / self.page_size);
             pages.filter(|page| self.is_free(*page)).try_for_each(|page| self.verify_free(page))?;
@@ -164,7 +164,9 @@ impl PageSnapshot {
         // A checkpoint may have been writing it. Those wait for the lock, so only a second look takes that.
         self.look_at_free(page).or_else(|_| {
             let _writing = self.main.checksums().writing.lock();
-            self.look_at_free(page)
+            let looked = self.look_at_free(page);
+            self.main.checksums().judge(!matches!(looked, Err(Error::Damaged(_))));
+            looked
         })
     }
 
@@ -182,6 +184,14 @@ impl PageSnapshot {
         Err(Error::Damaged(format!("the free page {page} does not match its checksum")))
     }
 
+    /// Damage makes its node stop using the file, which must then keep the journals that may mend it.
+    fn blame(&self, error: io::Error) -> Error {
+        match self.main.checksums().judge(error.kind() != io::ErrorKind::InvalidData) {
+            true => error.into(),
+            false => Error::Damaged(error.to_string()),
+        }
+    }
+
     /// Fails if a copy of this many of the log's pages would take room that their checkpoint needs.
     /// That writes each page that the file still lacks twice: to the journal, and to the file.
     fn check_room_for(&self, pages: usize) -> io::Result<()> {
@@ -191,15 +201,14 @@ impl PageSnapshot {
     }
 
     /// Sets aside the file's version of these pages, unless they have one aside.
-    fn keep(&self, pages: impl Iterator<Item = u32> + Clone) -> io::Result<()> {
+    fn keep(&self, pages: impl Iterator<Item = u32>) -> io::Result<()> {
         let mut lot = Lot::default();
         let pages = pages.filter(|page| self.place(*page).is_some_and(|it| it.load(SeqCst) == 0));
+        let pages = Vec::from_iter(pages);
         // The journal comes next, and may need as much.
-        crate::budget::check_room(
-            &self.aside,
-            2 * pages.clone().count() as u64 * self.page_bytes(),
-        )?;
-        for page in pages {
+        crate::budget::check_room(&self.aside, 2 * pages.len() as u64 * self.page_bytes())?;
+        let ask = |pages: &&[u32]| ask_for_pages(&self.main, pages, self.page_size);
+        for &page in pages.chunks(READ_AHEAD / self.page_size).inspect(ask).flatten() {
             let bytes = self.main.bytes((page as usize - 1) * self.page_size, self.page_size)?;
             lot.add(self, page, bytes.unwrap_or_default())?;
         }
@@ -291,15 +300,8 @@ impl Exposure {
         }
         lot.write(&self.still)?;
         drop(self.hold);
-        self.still.blank_free_pages().map_err(damage_or_failure)?;
+        self.still.blank_free_pages().map_err(|error| self.still.blame(error))?;
         Ok(self.still)
-    }
-}
-
-fn damage_or_failure(error: io::Error) -> Error {
-    match error.kind() {
-        io::ErrorKind::InvalidData => Error::Damaged(error.to_string()),
-        _ => error.into(),
     }
 }
 

@@ -90,6 +90,14 @@ pub(crate) fn ask_disk(file: &Mapped, bytes: Range<usize>) {
     });
 }
 
+/// Starts to read these pages, which are in order. Through the map, each would be waited for by itself.
+pub(crate) fn ask_for_pages(file: &Mapped, pages: &[u32], page_size: usize) {
+    for run in pages.chunk_by(|page, next| next.wrapping_sub(*page) <= 1) {
+        let (first, last) = (run[0] as usize, run[run.len() - 1] as usize);
+        ask_for(file, (first - 1) * page_size..last * page_size);
+    }
+}
+
 /// Visits the runs of the kernel's pages that have some of these bytes, and that its cache lacks.
 fn for_each_uncached(file: &Mapped, bytes: Range<usize>, mut visit: impl FnMut(Range<usize>)) {
     // SAFETY: the call takes no pointers.

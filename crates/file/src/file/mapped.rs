@@ -17,7 +17,7 @@ use std::time::Duration;
 use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::{Mutex, RwLock};
 
-use crate::budget::{EXT4, overwrites_in_place};
+use crate::budget::{EXT4, always_overwrites_in_place, overwrites_in_place};
 use crate::durable::Recorder;
 use crate::durable::second_names::Guard;
 use crate::file::vfs::ReadLocks;
@@ -38,8 +38,10 @@ struct Shared {
     len: AtomicUsize,
     /// Locked to cut the file, and read-locked by those who read it without SQLite's locks.
     cutting: RwLock<()>,
-    /// Only then is the map writable.
+    /// Room can be taken for it beforehand, and any part of it synced.
     overwrites_in_place: bool,
+    /// No write to the bytes that it has can need room. Only then is the map writable.
+    is_writable: bool,
     is_wal: bool,
     sync_failed: AtomicBool,
     checksums: Checksums,
@@ -85,6 +87,7 @@ impl Mapped {
             len: AtomicUsize::new(0),
             cutting: RwLock::default(),
             overwrites_in_place,
+            is_writable: overwrites_in_place && always_overwrites_in_place(path),
             is_wal: path.as_os_str().as_encoded_bytes().ends_with(b"-wal"),
             sync_failed: AtomicBool::new(false),
             checksums: Checksums::default(),
@@ -172,7 +175,7 @@ impl Mapped {
     /// Where bytes that the file already has can be replaced with no system call, if they can. Only
     /// the holder of SQLite's write lock may use it in a log, and only a checkpoint in a database.
     pub fn place(&self, offset: usize, len: usize) -> Option<*mut u8> {
-        let fits = self.0.overwrites_in_place && offset + len <= self.0.len.load(Ordering::Acquire);
+        let fits = self.0.is_writable && offset + len <= self.0.len.load(Ordering::Acquire);
         fits.then(|| self.0.start.load(Ordering::Acquire).wrapping_add(offset))
     }
 
@@ -189,7 +192,7 @@ impl Mapped {
         if maps.last().is_none_or(|map| map.len() < len) {
             let mut options = MmapOptions::new();
             options.len(SMALLEST_MAP.max(2 * len));
-            let map = match self.0.overwrites_in_place {
+            let map = match self.0.is_writable {
                 true => options.map_raw(self.file())?,
                 false => options.map_raw_read_only(self.file())?,
             };

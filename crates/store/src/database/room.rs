@@ -134,6 +134,11 @@ impl Database {
         self.checkpointer.iter().for_each(|it| it.pack_patches(packing));
     }
 
+    /// Has the page journal end with the next [`cut_wal`](Self::cut_wal). Says whether its room is back.
+    pub fn hurry_patches(&self) -> Result<bool> {
+        self.checkpointer.as_ref().map_or(Ok(true), |it| it.hurry_journals())
+    }
+
     /// Empties the write-ahead log's file now, and says whether reads let it.
     pub fn cut_wal(&mut self) -> Result<bool> {
         self.checkpointer.as_mut().map_or(Ok(true), |it| it.cut_wal())

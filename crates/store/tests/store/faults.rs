@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::Command;
 
 use meshrow_file::file::mapped::Mapped;
 use meshrow_store::{Database, Result};
@@ -101,7 +102,8 @@ impl Site {
         let (from, copy) = (self.dir.path(), tempfile::tempdir().unwrap());
         fs::create_dir(copy.path().join("data.db-patches")).unwrap();
         let patches = from.join("data.db-patches").read_dir().unwrap().map(|it| it.unwrap().path());
-        let is_journal = |it: &Path| it.file_name().unwrap().to_str().unwrap().parse::<u64>().is_ok();
+        let is_journal =
+            |it: &Path| it.file_name().unwrap().to_str().unwrap().parse::<u64>().is_ok();
         let others = ["data.db", "data.db-wal"].map(|name| from.join(name));
         for path in patches.filter(|it| is_journal(it)).chain(others) {
             fs::write(copy.path().join(path.strip_prefix(from).unwrap()), read(&path)).unwrap();
@@ -207,6 +209,24 @@ fn a_recovered_file_that_gets_no_commit_gives_back_the_room_of_its_journals_when
         patches.map(|it| it.unwrap().metadata().unwrap().len()).sum::<u64>()
     };
     assert!(taken() > 2000 * PAGE as u64);
-    while !(/*H*/ db.cut_wal().unwrap()) {}
+    while !(db.hurry_patches().unwrap() & db.cut_wal().unwrap()) {}
     assert!(taken() < 100 * PAGE as u64, "{}", taken());
+}
+
+/// Such a write would end the process on a full disk. Mounting takes root, and a kernel that has XFS.
+#[test]
+fn a_file_whose_blocks_a_copy_may_share_is_not_written_through_a_map() {
+    let (dir, run) = (tempfile::tempdir().unwrap(), |script: &str, dir: &Path| {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(dir).status();
+        status.unwrap().success()
+    });
+    let mount = "truncate -s 300M image; mkfs.xfs -q image; mkdir disk; mount -o loop image disk";
+    if !run(mount, dir.path()) {
+        return eprintln!("skipped, since XFS cannot be mounted here");
+    }
+    let path = dir.path().join("disk/data.db");
+    let file = fs::write(&path, [1; PAGE]).and_then(|()| Mapped::open(&path));
+    assert!(run("umount --lazy disk", dir.path()));
+    let file = file.unwrap();
+    assert!(file.bytes(0, PAGE).unwrap().is_some() && file.place(0, PAGE).is_none());
 }

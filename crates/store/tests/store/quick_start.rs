@@ -83,7 +83,7 @@ fn a_damaged_page_that_was_left_unread_is_shown_to_nobody() {
     db.admit_readers().unwrap();
     assert!(db.is_unchecked() && stock_read(dir).is_err());
     assert!(matches!(verify(&mut db, dir), Err(Error::Damaged(_))));
-    db.close().unwrap();
+    assert!(matches!(db.close(), Err(Error::Damaged(_))) && !journals(dir).is_empty());
     assert!(stock_read(dir).is_err());
     let db = open_quickly(dir).unwrap();
     assert!(db.is_unchecked() && stock_read(dir).is_err());

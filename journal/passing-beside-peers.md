@@ -28,7 +28,7 @@ The writer hands each slow write the effects that it applies without asking, as 
 - Peers' values are not collected for an undo, since they may have lost the merge.
 - A schema change to a table that the slow write uses makes it start again, and so does a merged snapshot. Those are rare, so no write has to wait for them.
 - A write that changes nothing, or is refused for a constraint, is judged too. Otherwise one insert could fail on a key, and the node's next one succeed.
-- Past 32 MB, the list drops the transactions that use none of the slow write's tables.
+- Past 32 MB, the list drops the transactions that need nothing. If half is left, all writes wait.
 
 ## The cost
 

@@ -293,7 +293,7 @@ fn a_slow_write_lets_the_wal_start_over_and_keeps_its_view_through_own_and_peers
         start_over(&|| drop(host.write(rewrite).unwrap()));
         // This node's own writes would now rest on a delete that the slow write has not seen, and so wait.
         pair.peer_writes(&["DELETE FROM blobs WHERE k = 1"]);
-        start_over(&|| _ = pair.peer_writes(&[rewrite]));
+        start_over(&|| pair.peer_writes(&[rewrite]));
         held = Some(host.disk.write(vec!["DELETE FROM blobs".into()], None));
     };
     let run = |disk: &Disk, mut script: Script| {

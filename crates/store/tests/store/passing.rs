@@ -527,6 +527,23 @@ fn a_write_waits_only_if_it_rests_on_a_peers_change_to_what_the_slow_one_has_sca
 }
 
 #[test]
+fn writes_pass_after_any_amount_of_peers_rows_that_the_slow_write_does_not_read() {
+    for (column, passes) in [("b", true), ("a", false)] {
+        let (mut origin, mut passed) = (Origin::new(), None);
+        origin.write(&FILL).unwrap().unwrap();
+        let meanwhile = |origin: &mut Origin| {
+            let peer = [format!("UPDATE t SET {column} = randomblob(900000) WHERE k = 1")];
+            passed.get_or_insert_with(|| {
+                (0..40).for_each(|_| origin.hear(&peer));
+                origin.write(&["UPDATE u SET a = 1"]).is_some()
+            });
+        };
+        origin.write_slowly(&request(&["DELETE FROM t WHERE a = 0"]), meanwhile).unwrap();
+        assert_eq!(passed, Some(passes));
+    }
+}
+
+#[test]
 fn a_passer_brings_in_a_peers_schema_change() {
     let slow = "INSERT INTO t SELECT 7, * FROM (SELECT a, b FROM t WHERE k = 3)";
     let found =

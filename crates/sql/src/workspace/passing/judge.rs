@@ -91,7 +91,8 @@ impl Judge {
     /// The node has applied these effects, which are no passer's. Without any, every row may have changed.
     pub fn hear(&mut self, rows: Option<&Bytes>) {
         match rows {
-            Some(rows) => self.news.add(rows, &self.scope),
+            // A new run would most likely fall as far behind.
+            Some(rows) => self.is_behind |= !self.news.add(rows, &self.scope),
             None => self.news = News::LOST,
         }
     }

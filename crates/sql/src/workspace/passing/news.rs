@@ -5,11 +5,10 @@
 //! since the slow write must see each of them whole or not at all.
 
 use bytes::Bytes;
-use meshrow_core::rows::EffectReader;
 
 use super::scope::Scope;
 
-/// Past this much, it drops the transactions that use none of the slow write's tables.
+/// Past this much, it drops the transactions that need nothing of the slow write.
 const MAX_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Default)]
@@ -24,35 +23,26 @@ pub(super) struct News {
 impl News {
     pub const LOST: Self = Self { rows: Vec::new(), bytes: 0, is_lost: true };
 
-    pub fn add(&mut self, rows: &Bytes, scope: &Scope) {
+    /// Says `false` if too much is left, and all of it is lost.
+    pub fn add(&mut self, rows: &Bytes, scope: &Scope) -> bool {
         if self.is_lost || rows.is_empty() {
-            return;
+            return true;
         }
         let size = |rows: &Bytes| size_of::<Bytes>() + rows.len();
         self.rows.push(rows.clone());
         self.bytes += size(rows);
         if self.bytes > MAX_BYTES {
-            self.rows.retain(|rows| may_bear_on(rows, scope));
+            self.rows.retain(|rows| !scope.is_indifferent_to(rows));
             self.bytes = self.rows.iter().map(size).sum();
             if self.bytes > MAX_BYTES / 2 {
                 *self = Self::LOST;
             }
         }
+        !self.is_lost
     }
 
     /// Gives nothing if they are not all known.
     pub fn rows(&self) -> Option<&[Bytes]> {
         (!self.is_lost).then_some(&self.rows)
-    }
-}
-
-fn may_bear_on(rows: &[u8], scope: &Scope) -> bool {
-    let mut effects = EffectReader::new(rows);
-    loop {
-        match effects.read() {
-            Ok(None) => return false,
-            Ok(Some(effect)) if !scope.uses(effect.table) => {}
-            _ => return true,
-        }
     }
 }

@@ -72,8 +72,12 @@ pub(super) enum Source {
 }
 
 impl Scope {
-    pub fn uses(&self, table: TableId) -> bool {
-        self.plan.contains_key(&table) || self.quick_tables.contains(&table)
+    /// Whether these effects of a peer's need nothing.
+    pub fn is_indifferent_to(&self, rows: &[u8]) -> bool {
+        let mut needs = Needs::default();
+        self.weigh(rows, Source::Peer, &mut needs).unwrap_or(false)
+            && needs.due.is_empty()
+            && needs.relies_on.is_empty()
     }
 
     /// Adds what these effects need. Says `false` if no round could give that.

@@ -1,5 +1,6 @@
 //! All the records, by name and by the row that each came from.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Bound;
@@ -17,15 +18,21 @@ pub struct Zone {
     rows: HashMap<u64, Record>,
     /// What is wrong with each of the other rows.
     skipped: BTreeMap<u64, String>,
+    bytes: usize,
 }
+
+/// What a row takes in the maps, beside its record or its fault.
+const ROW_BYTES: usize = 128;
 
 impl Zone {
     /// Replaces whatever the row with this id gave. `None` says that it is gone.
     pub fn set(&mut self, row: u64, record: Option<Result<Record, String>>) {
-        self.skipped.remove(&row);
+        self.bytes += Self::bytes_for(&record);
+        self.bytes -= Self::bytes_for(&self.skipped.remove(&row).map(Err));
         if let Some(Entry::Occupied(mut old)) =
             self.rows.remove(&row).map(|it| self.records.entry(it))
         {
+            self.bytes -= Self::bytes_for(&Some(Ok(old.key().clone())));
             *old.get_mut() -= 1;
             if *old.get() == 0 {
                 old.remove();
@@ -38,6 +45,20 @@ impl Zone {
             }
             Some(Err(why)) => drop(self.skipped.insert(row, why)),
             None => {}
+        }
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// What [`set`](Self::set) adds to that.
+    pub fn bytes_for(record: &Option<Result<Record, String>>) -> usize {
+        match record {
+            Some(Ok(record)) => ROW_BYTES + Borrow::<[u8]>::borrow(record).len(),
+            Some(Err(why)) => ROW_BYTES + why.len(),
+            None => 0,
         }
     }
 

@@ -2,12 +2,13 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use meshrow_api::{ApiError, ChangeKind, Code, QueryEvent};
 use meshrow_dns::{Record, Way, Zone};
 use meshrow_live::Start;
+use meshrow_store::budget;
 use parking_lot::RwLock;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, Interest};
@@ -19,6 +20,10 @@ use crate::{Node, ReadOptions, listen};
 
 /// How soon it asks for the rows again, after a refusal.
 const RETRY: Duration = Duration::from_millis(100);
+/// After a zone that was too large, it waits this many times as long as it took to find that.
+const REST: u32 = 10;
+/// How much of the memory budget the records may take. Small requests are served until the node has 65%.
+const ZONE_PERCENT: usize = 40;
 /// A connection that has not finished an exchange for this long is closed.
 const IDLE: Duration = Duration::from_secs(10);
 /// Room for a burst of some thousand questions, if the system allows it.
@@ -45,6 +50,20 @@ impl Dns {
 
     fn answer(&self, request: &[u8], way: Way) -> Option<Vec<u8>> {
         meshrow_dns::answer(self.0.read().as_ref().ok(), request, way)
+    }
+
+    /// Fails unless there is room for the zone and so many bytes more.
+    fn check_room(&self, more: usize) -> Result<(), ApiError> {
+        let most = budget::memory() / 100 * ZONE_PERCENT;
+        if self.0.read().as_ref().map_or(0, Zone::bytes) + more <= most {
+            return Ok(());
+        }
+        let error = format!(
+            "its records need over {} MiB, which is {ZONE_PERCENT}% of the memory budget. Delete \
+             some, or raise --memory-mb",
+            most >> 20
+        );
+        Err(ApiError::new(Code::TooLarge, error))
     }
 
     fn replace(&self, zone: Result<Zone, Option<String>>) {
@@ -90,10 +109,14 @@ async fn until_stop(node: &Node, work: impl Future) {
 /// While a subscription starts over, the last zone stands, unless the node has ceased to answer.
 async fn keep_current(node: &Node) {
     loop {
+        let began = Instant::now();
         if let Err(error) = follow(node).await {
+            // A zone that stood has just made room, so the next try may fit.
+            let is_hopeless = error.code == Code::TooLarge && node.dns().0.read().is_err();
+            let rest = is_hopeless.then(|| REST * began.elapsed());
             let why = Some(error).filter(|it| it.code != Code::NotReady).map(|it| it.error);
             node.dns().replace(Err(why));
-            sleep(RETRY).await;
+            sleep(RETRY + rest.unwrap_or_default()).await;
         }
     }
 }
@@ -104,14 +127,20 @@ async fn follow(node: &Node) -> Result<(), ApiError> {
     let mut listener =
         node.subscribe(meshrow_dns::QUERY.into(), start, &ReadOptions::default()).await?;
     let (mut first, mut step, mut was_sound) = (Zone::default(), Vec::new(), true);
+    let mut step_bytes = 0;
     while let Some(lines) = listener.next().await {
         for event in serde_json::Deserializer::from_slice(&lines).into_iter() {
+            node.dns().check_room(first.bytes() + step_bytes)?;
             match event.map_err(|error| ApiError::new(Code::Internal, error.to_string()))? {
                 QueryEvent::Row(row, cells) => first.set(row, Some(Record::of(&cells))),
                 QueryEvent::EndOfQuery { .. } => node.dns().replace(Ok(std::mem::take(&mut first))),
-                QueryEvent::Change(ChangeKind::Delete, row, ..) => step.push((row, None)),
-                QueryEvent::Change(_, row, cells, _) => step.push((row, Some(Record::of(&cells)))),
+                QueryEvent::Change(kind, row, cells, _) => {
+                    let record = (kind != ChangeKind::Delete).then(|| Record::of(&cells));
+                    step_bytes += Zone::bytes_for(&record);
+                    step.push((row, record));
+                }
                 QueryEvent::Boundary { .. } if !step.is_empty() => {
+                    step_bytes = 0;
                     if let Ok(zone) = &mut *node.dns().0.write() {
                         std::mem::take(&mut step)
                             .into_iter()

@@ -40,8 +40,12 @@ fn read(reply: &[u8]) -> (Rcode, bool, Vec<String>) {
 
 impl Server {
     fn start() -> Self {
+        Self::start_with(&[])
+    }
+
+    fn start_with(args: &[&str]) -> Self {
         let (dir, address) = (tempfile::tempdir().unwrap(), any_peer_port().replace(":0", ":5353"));
-        let node = Process::start(dir.path(), &["--dns", &address]);
+        let node = Process::start(dir.path(), &[&["--dns", &address], args].concat());
         node.http.await_health();
         Self { node, address: address.parse().unwrap(), dir }
     }
@@ -197,4 +201,32 @@ fn a_follower_answers_from_its_upstreams_rows() {
     server.await_addresses("web.fleet", &["10.0.0.1"]);
     member.http.write("UPDATE hosts SET ip = '10.0.0.2'").ok();
     server.await_addresses("web.fleet", &["10.0.0.2"]);
+}
+
+#[test]
+fn a_zone_that_outgrows_the_memory_budget_is_given_up_until_it_has_shrunk() {
+    let server = Server::start_with(&["--memory-mb", "256"]);
+    let node = &server.node.http;
+    node.migrate(
+        &format!("{SCHEMA} UNION ALL SELECT id || '.large', 'TXT', text, 5 FROM texts").replace(
+            "CREATE VIEW",
+            "CREATE TABLE texts (id INT PRIMARY KEY, text TEXT); CREATE VIEW",
+        ),
+    )
+    .ok();
+    node.write("INSERT INTO hosts VALUES (1, 'web', '10.0.0.1')").ok();
+    server.await_addresses("web.fleet", &["10.0.0.1"]);
+    let text = vec!["x".repeat(250); 240].join(" ");
+    for lot in 0..100 {
+        let insert =
+            format!("{} INSERT INTO texts SELECT {lot} * 20 + i, '{text}' FROM n", numbers(20));
+        eventually("it takes the rows", || node.write(&insert).status == 200);
+    }
+    server.await_warning("40% of the memory budget");
+    assert_eq!(server.ask("web.fleet").0, Rcode::SERVFAIL);
+    for lot in 1..=100 {
+        let delete = format!("DELETE FROM texts WHERE id <= {lot} * 20");
+        eventually("it takes the delete", || node.write(&delete).status == 200);
+    }
+    server.await_addresses("web.fleet", &["10.0.0.1"]);
 }

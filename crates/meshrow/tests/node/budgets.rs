@@ -514,3 +514,15 @@ async fn a_long_array_stays_within_the_budget() {
     }
     node.assert_unharmed();
 }
+
+#[test]
+fn the_names_of_a_transactions_columns_count_as_its_results() {
+    let node = Confined::start();
+    let columns = Vec::from_iter((0..999).map(|at| format!("{}{at} TEXT", "c".repeat(57))));
+    node.migrate(&format!("CREATE TABLE wide (k INTEGER PRIMARY KEY, {})", columns.join(", ")))
+        .ok();
+    let lookups = vec![json!(["SELECT * FROM wide WHERE k = ?", [1]]); 2000];
+    let reply = node.post("/v1/transactions", json!(lookups));
+    assert!(matches!(reply.status, 413 | 429), "{}", reply.status);
+    node.assert_unharmed();
+}

@@ -46,6 +46,23 @@ impl Collected {
         Self { columns: Vec::new(), rows: Vec::new(), limit: bytes, used: 0 }
     }
 
+    fn count(&mut self, bytes: usize) -> Result<(), ApiError> {
+        self.used += bytes;
+        if self.used <= self.limit {
+            return Ok(());
+        }
+        let limit = self.limit >> 20;
+        let error = format!(
+            "the returned rows and column names are over the limit of {limit} MiB: use a query"
+        );
+        Err(ApiError::new(Code::TooLarge, error))
+    }
+
+    /// The reply is encoded after the commit, when it is too late to refuse.
+    fn check_room(&self) -> Result<(), ApiError> {
+        budget::reserve_to_encode(self.used).map(drop)
+    }
+
     /// Ends a statement. Its rows still count towards the limit.
     pub(crate) fn take_result(&mut self, rows_affected: u64, time: Duration) -> StatementResult {
         let columns = std::mem::take(&mut self.columns);
@@ -57,7 +74,11 @@ impl Collected {
 impl RowSink for Collected {
     fn columns(&mut self, columns: &[Column<'_>]) -> Result<(), ApiError> {
         self.columns = columns.iter().map(|column| column.name.to_owned()).collect();
-        Ok(())
+        if self.columns.is_empty() || self.columns == [CHECK_ONLY] {
+            return Ok(());
+        }
+        self.count(columns.iter().map(|it| size_of::<String>() + it.name.len()).sum())?;
+        self.check_room()
     }
 
     fn row(&mut self, cells: &[ValueRef<'_>]) -> Result<(), ApiError> {
@@ -74,19 +95,10 @@ impl RowSink for Collected {
                 ValueRef::Text(text) => (Value::Text(text.to_owned()), text.len()),
                 ValueRef::Blob(bytes) => (Value::Blob(bytes.to_vec()), bytes.len()),
             };
-            self.used += size_of::<Value>() + len;
-            if self.used > self.limit {
-                let limit = self.limit >> 20;
-                return Err(ApiError::new(
-                    Code::TooLarge,
-                    format!("the returned rows are over the limit of {limit} MiB: use a query"),
-                ));
-            }
+            self.count(size_of::<Value>() + len)?;
             row.push(value);
         }
         self.rows.push(row);
-        // The reply is encoded after the commit, when it is too late to refuse.
-        drop(budget::reserve_to_encode(self.used)?);
-        Ok(())
+        self.check_room()
     }
 }

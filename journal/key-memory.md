@@ -17,12 +17,13 @@ No list can close these. A write that only an absent disk has, and a request tha
 
 ## The rule
 
-[`KeyMemory`](../crates/core/src/fleet_state/key_memory.rs) has three times. An unknown key runs only if it is younger than all that apply.
+[`KeyMemory`](../crates/core/src/fleet_state/key_memory.rs) has four times. An unknown key runs only if it is younger than all that apply.
 
 | Time | Set by | Ends |
 |---|---|---|
 | Lost | A first start under a name that the fleet has had, a copy, a rebuilt file, another disk's start under this name, or a snapshot that brings this node's own writes | Never |
-| Doubted | A start with no mark | When a seal has closed the earlier runs |
+| Doubted, for bare keys | A start with no mark | When a seal has closed the earlier runs |
+| [Booted](bugs/key_is_acknowledged_twice_after_an_old_image.md), for UUIDv7s | The same | Never |
 | Oldest | Dropping a UUIDv7 beyond the latest 200,000, and a node's first start | Never |
 
 A UUIDv7 has its own age. A bare key counts as 24 hours old, so one comparison serves both. Keys of lost writes that a log brings are still regained by their hashes, so a short rollback loses nothing.
@@ -33,7 +34,7 @@ A UUIDv7 has its own age. A bare key counts as 24 hours old, so one comparison s
 |---|---|---|
 | Has only restarted its process, has rejoined after it was retired, or has `trust_disk` | If it is younger than the keys that the node has dropped | At once |
 | Is new, under a name that the fleet has not had | If it was made since the node started | At once |
-| Has booted | At once if it was made since the node started, and otherwise like a bare key | Once every member has reported, or else after 24 hours |
+| Has booted | If it was made since the node started, and a peer has confirmed the time | Once every member has reported, or else after 24 hours |
 | Has lost keys | If it was made since the node started | After 24 hours |
 
 A node loses keys when it starts on an empty directory, a copy or a backup under a name that the fleet has had, or rebuilds a damaged file. So does an old image that lacks more than its peers' logs still have, and a directory that returns after another has stood in for it. A client whose clock is slow gets 409 for that long afterwards. A disk that has moved stays in doubt until its old member is retired.
@@ -44,7 +45,7 @@ A node keeps no results that are large, or that its disk lost in a rollback, and
 
 **A key from a fast clock waits.** The first plan allowed a key to be up to S ahead. A later disk must then refuse all keys for S after its start, and so could not take fresh ones at once. Holding the request until the key's time has come makes S zero. It costs a fast client its skew, up to 1 s, and beyond that the key is refused.
 
-**The times are stamps.** A new disk whose clock is an hour slow would set its memory an hour too early. Its start is stamped after the decree that admitted it, so that stamp is right whatever its clock says. The price shows only while a fleet's stamps run ahead: a disk that is replaced then refuses UUIDv7s until the time of day has caught up.
+**The times are stamps.** A new disk whose clock is an hour slow would set its memory an hour too early. Its start is stamped after the decree that admitted it, so that stamp is right whatever its clock says. While a fleet's stamps run ahead, that refused fresh keys, so the confirmed time of day now caps it.
 
 **A boot is a doubt.** An old image looks intact, and the peers that hold its lost writes may be cut off. Asking every member would take one round trip. But the real disk could then return with a write that no member had, and only a seal excludes that. So the doubt lasts about four report periods. A first draft ended it at the prune point alone. An idle fleet can close the earlier run by a seal that is just older than the start, and never seal again.
 
@@ -78,7 +79,7 @@ The checker of promises also made its keys before it waited for a pause to end. 
 
 ## What remains
 
-**A node's own clock.** Suppose that a node boots with `trust_disk` while it is cut off, and its clock and its client's are an hour fast. It sees what it would see after an hour more of downtime, so it runs the key. No peer hears of it, and its disk is replaced. The new disk refuses the key for an hour, as one from the future. After that it sees what it would see if a right clock had just made the key: the same peers, the same disk and the same request. So one of the two must refuse a fresh key under right clocks, or the key runs twice. We chose that a cut-off node takes writes. The same holds for up to a minute after a restart, since a mark gives only a lower bound of the downtime.
+**A node's own clock.** Suppose that a node boots with `trust_disk` while it is cut off, and its clock and its client's are an hour fast. It sees what it would see after an hour more of downtime, so it runs the key. No peer hears of it, and its disk is replaced. The new disk refuses the key for an hour, as one from the future. After that it sees what it would see if a right clock had just made the key: the same peers, the same disk and the same request. So one of the two must refuse a fresh key under right clocks, or the key runs twice. We first chose that a cut-off node takes such writes. After a boot it [now refuses them](bugs/booted_node_takes_keys_by_an_unconfirmed_clock.md). The case remains for a clock that is up to a minute fast after a restart, since a mark gives only a lower bound of the downtime.
 
 **Two machines under one name.** A node that is cut off sees the same whether or not another machine stands in for it. That other sees the same whether the first is cut off or destroyed. Each must take a fresh key in one of its two cases, so a key that reaches both runs twice. `known_issue_a_cut_off_node_runs_a_key_again_that_its_replacement_elsewhere_has_run` shows it.
 

@@ -23,7 +23,7 @@ pub enum Lane {
 }
 
 /// Reads a field at the end of a frame, which a sender may leave out.
-pub(crate) fn if_present<'de, D: serde::Deserializer<'de>, T: serde::Deserialize<'de> + Default>(
+pub fn if_present<'de, D: serde::Deserializer<'de>, T: serde::Deserialize<'de> + Default>(
     rest: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(rest).unwrap_or_default())

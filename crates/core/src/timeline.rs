@@ -16,6 +16,8 @@ pub const AGREEMENT: Micros = SECOND;
 pub enum Doubt {
     #[default]
     None,
+    /// Its machine has booted, and no peer has confirmed the time since. It takes no key that carries one.
+    Booted,
     /// Its clock has leapt, and no peer confirms that. SQL cannot read the time.
     Leapt,
     /// It may have been switched off for days, or its clock is that wrong. Nor can it stamp a write.

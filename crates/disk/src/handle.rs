@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use meshrow_core::fleet_state::{Awaited, FleetState};
+use meshrow_core::fleet_state::{Awaited, FleetState, KeyMemory};
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 use meshrow_core::reservation::Answer;
 use meshrow_core::token::Token;
@@ -17,9 +17,10 @@ use meshrow_model::{ApiError, Code, Statement, StrandedOutcome, StrandedTransact
 use meshrow_schema::Change;
 use meshrow_store::{Rehearsals, Request, Script, Statements};
 use parking_lot::Mutex;
+use rusqlite::Connection;
 
 use crate::client::barricade::{self, Barricade};
-use crate::client::replies::Key;
+use crate::client::replies::{self, Key, Recalled};
 use crate::client::shown::Reading;
 use crate::client::undo::UndoWriter;
 use crate::client::{aside, blind, migration};
@@ -91,9 +92,18 @@ impl Disk {
         self.shared.time_of_day()
     }
 
-    /// Idempotency keys are judged by [this](meshrow_core::timeline::Timeline::sure_time).
-    pub fn sure_time(&self) -> Option<Micros> {
-        self.shared.sure_time()
+    /// How long to wait before asking again about a key that was `made` then, if that may let it run.
+    pub fn wait_for_key(&self, made: Micros) -> Option<Duration> {
+        let Shared { key_clock, timeline, options, .. } = &*self.shared;
+        key_clock.wait_for(made, *timeline.lock(), (options.clock)()).map(Duration::from_micros)
+    }
+
+    /// What the replies in this node's `file` say of a key.
+    pub fn recall_key(&self, file: &Connection, key: &str) -> Result<Recalled, ApiError> {
+        let time = self.shared.sure_time();
+        let judge =
+            |memory: &KeyMemory, made| self.with_fleet_state(|it| memory.judge(made, time, it));
+        Ok(replies::recall(file, key, judge)?)
     }
 
     /// Resolves once the committed fleet state has changed after this call.

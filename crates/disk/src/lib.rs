@@ -51,9 +51,10 @@ use meshrow_store::{Limits, Readers};
 
 pub use client::barricade::Barricade;
 pub use client::migration::Draft;
-pub use client::replies::memory::{AWAITS_SEAL, time_of_key};
+pub use client::replies::memory::{AWAITS_SEAL, refusal as key_refusal, time_of_key};
 pub use client::replies::{
-    MAX_KEY_BYTES, REPLIES_KEPT, check_length as check_key_length, migration_key,
+    MAX_KEY_BYTES, REPLIES_KEPT, Recalled, check_form as check_key_form, migration_key,
+    tag_of as tag_of_key,
 };
 pub use client::shown::Reading;
 pub use client::undo::UndoWriter;

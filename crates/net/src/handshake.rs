@@ -43,7 +43,7 @@
 //!
 //! The limits are:
 //!
-//! - Frame: 8 MiB.
+//! - Frame: 12 MiB, or 8 MiB before format 7.
 //! - Waiting to be sent, in each lane: 16 MiB for a peer, 64 MiB for all; past that 96 KiB for each
 //!   peer. Further frames are dropped.
 //! - Received and not yet handled, in each lane: 16 MiB; then reading stops.

@@ -43,7 +43,7 @@ impl Clock {
     /// Makes SQL go by this timeline.
     pub fn tell_sql(&self, timeline: Timeline, steady: Micros) {
         let time = SystemTime::UNIX_EPOCH + Duration::from_micros(timeline.time(steady));
-        let is_known = timeline.doubt == Doubt::None;
+        let is_known = timeline.doubt < Doubt::Leapt;
         meshrow_store::clock::set(is_known.then(|| (time, self.instant(steady))));
     }
 
@@ -66,7 +66,11 @@ pub(crate) struct SavedDoubt {
 }
 
 impl SavedDoubt {
-    const FILES: [(Doubt, &str); 2] = [(Doubt::Lost, "clock-lost"), (Doubt::Leapt, "clock-leapt")];
+    const FILES: [(Doubt, &str); 3] = [
+        (Doubt::Lost, "clock-lost"),
+        (Doubt::Leapt, "clock-leapt"),
+        (Doubt::Booted, "clock-booted"),
+    ];
 
     pub fn read(dir: &Path) -> Self {
         let found = Self::FILES.iter().find(|it| dir.join(it.1).exists());
@@ -121,7 +125,7 @@ pub(crate) fn warnings(engine: &Engine, steady: Micros) -> Vec<String> {
         ),
     };
     let refused = match engine.clocks().timeline().doubt {
-        Doubt::None => None,
+        Doubt::None | Doubt::Booted => None,
         Doubt::Leapt => Some("SQL that reads the time"),
         Doubt::Lost => Some("writes, and SQL that reads the time"),
     };

@@ -40,5 +40,5 @@ pub use sql::schema::{SCHEMA_CHANGED, Schema, Statements};
 pub use sql::script::{Borrower, Input, Line, Record, Script, Seen, Step};
 pub use sql::turn::Rivals;
 pub use workspace::passing::{Amended, Passing, ShadowMaker, SlowWrite};
-pub use workspace::sequencer::{Keys, Live, Lives, Sequencer};
+pub use workspace::sequencer::{Claimed, Keys, Live, Lives, Sequencer, claimed};
 pub use workspace::{Memo, Rehearsal, Rehearsals, Workspace};

@@ -14,9 +14,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::FleetState;
-use crate::control::Control;
+use super::{FleetState, MIGRATION_KEYS};
+use crate::control::{Control, MigrationKey};
 use crate::ids::{HlcTimestamp, MemberId, Micros, SECOND};
+use crate::lane::if_present;
+use crate::timeline::AGREEMENT;
 use crate::txn::Txn;
 
 /// How long after its write a key that carries no time is sure not to run again.
@@ -39,10 +41,22 @@ pub struct KeyMemory {
     name: String,
     /// Keys that ran under that name before this time may be missing for good.
     lost: Micros,
-    /// The same, until a seal has closed the earlier runs: the disk may have been an old image.
+    /// The same for bare keys, until a seal has closed the earlier runs: the disk may have been an old image.
     doubted: Micros,
     /// Keys that carry an earlier time may have been dropped for their age, or are older than the node.
     oldest: Micros,
+    /// Keys that carry an earlier time may have run since such an image was taken. A seal shows only that no member has
+    /// their writes, and not that no client was answered.
+    #[serde(deserialize_with = "if_present")]
+    booted: Micros,
+}
+
+/// The time of day, when the node is sure of it.
+#[derive(Clone, Copy, Debug)]
+pub struct KeyTime {
+    pub now: Micros,
+    /// The node has lost no key since then. Its memory has stamps, which may be far ahead of this.
+    pub whole_since: Micros,
 }
 
 /// Why a key that a node does not know must not run.
@@ -54,6 +68,8 @@ pub enum Unjudged {
     Lost(Micros),
     /// It may have run just before the machine booted. The next seal will tell.
     Doubted,
+    /// It carries a time from before the machine booted.
+    Booted,
     TooOld,
     /// The node cannot tell the time, and so the key's age.
     Timeless,
@@ -93,32 +109,32 @@ impl KeyMemory {
         Self { oldest: self.oldest.max(earlier.oldest), ..self }
     }
 
-    /// Whether a key that is not among the replies may run. `made` is the time that it carries, and
-    /// `now` the time of day.
+    /// Whether a key that is not among the replies may run. `made` is the time that it carries. Without the `time`
+    /// of day only a bare key can run, if its age does not matter.
     pub fn judge(
         &self,
         made: Option<Micros>,
-        now: Micros,
+        time: Option<KeyTime>,
         fleet_state: &FleetState,
     ) -> Result<(), Unjudged> {
+        let Some(KeyTime { now, whole_since }) = time else {
+            let earliest = Some(KeyTime { now: 0, whole_since: Micros::MAX });
+            let may_run = made.is_none() && self.judge(None, earliest, fleet_state).is_ok();
+            return if may_run { Ok(()) } else { Err(Unjudged::Timeless) };
+        };
         let time = made.unwrap_or(now.saturating_sub(BARE_KEY_LIFE));
-        match () {
-            () if time > now => Err(Unjudged::Ahead(time - now)),
-            () if time < self.lost => Err(Unjudged::Lost(self.lost - time)),
-            () if time < self.oldest && made.is_some() => Err(Unjudged::TooOld),
-            () if time < self.doubted && self.is_in_doubt(fleet_state) => Err(Unjudged::Doubted),
-            () => Ok(()),
+        let of_day = |stamp: Micros| match stamp {
+            NEXT_START => stamp,
+            _ => stamp.min(whole_since.saturating_add(AGREEMENT)),
+        };
+        match made {
+            _ if time > now => Err(Unjudged::Ahead(time - now)),
+            _ if time < of_day(self.lost) => Err(Unjudged::Lost(of_day(self.lost) - time)),
+            Some(_) if time < self.oldest => Err(Unjudged::TooOld),
+            Some(_) if time < of_day(self.booted) => Err(Unjudged::Booted),
+            None if time < self.doubted && self.is_in_doubt(fleet_state) => Err(Unjudged::Doubted),
+            _ => Ok(()),
         }
-    }
-
-    /// The same for a node that cannot tell the time. Only a bare key can run, if its age does not matter.
-    pub fn judge_timeless(
-        &self,
-        made: Option<Micros>,
-        fleet_state: &FleetState,
-    ) -> Result<(), Unjudged> {
-        let may_run = made.is_none() && self.judge(None, 0, fleet_state).is_ok();
-        if may_run { Ok(()) } else { Err(Unjudged::Timeless) }
     }
 
     /// Whether a member may still bring writes that this node made before it last booted.
@@ -161,6 +177,8 @@ impl KeyMemory {
         if has_others && !is_latest {
             self.doubted = time;
         }
+        // 0.6.0 noted a boot only as a doubt.
+        self.booted = if is_latest { self.booted.max(self.doubted) } else { time };
         (self.member, self.name) = (member, name.clone());
     }
 
@@ -207,6 +225,12 @@ impl FleetState {
         let renamed = self.since_6.renamed.keys().map(|(id, name)| (id, name));
         let all = present.chain(&self.decreed.former_names).chain(renamed);
         all.filter(move |(_, its)| *its == name).map(|(id, _)| *id)
+    }
+
+    /// The oldest key of a migration, once each new one pushes another out.
+    pub fn next_key_to_go(&self) -> Option<MigrationKey> {
+        let keys = &self.decreed.migration_keys;
+        keys.front().filter(|_| keys.len() == MIGRATION_KEYS).map(|it| it.0)
     }
 
     /// A time after which no disk of this member has started, under its id or a successor's.

@@ -177,9 +177,9 @@ impl Clocks {
         self.has_bearings = true;
     }
 
-    /// Goes on with the doubt of the last run, whose stamps then prove nothing.
+    /// Goes on with the doubt of a boot, or of the last run, whose stamps then prove nothing.
     pub fn recall_doubt(&mut self, doubt: Doubt) {
-        self.old_doubt = doubt;
+        self.old_doubt = self.old_doubt.max(doubt);
     }
 
     /// Takes an operator's word that the machine's clock is right.
@@ -266,6 +266,10 @@ impl Clocks {
                 if is_believable { best } else { known }
             }
         };
+        let is_shared = self.sorted.iter().any(|peer| peer.abs_diff(offset) <= TOLERANCE);
+        if self.old_doubt == Doubt::Booted && is_shared {
+            self.old_doubt = Doubt::None;
+        }
         if offset.abs_diff(self.timeline.offset) > TOLERANCE {
             // It was worked out for another time of day.
             self.timeline.level_at = 0;

@@ -24,7 +24,7 @@
 //! - `refused`: The id of each table that the audit has made the node refuse, with the reason and
 //!   the key of a row that differs, in postcard, then a CRC-32. A file that fails that check stands
 //!   for every table.
-//! - `clock-leapt`, `clock-lost`: Empty. One is there while the node cannot believe its clock.
+//! - `clock-booted`, `clock-leapt`, `clock-lost`: Empty. One is there while the node cannot believe its clock.
 //! - `follower`, `paused`: Empty. They are there in a follower's directory, and while it is paused.
 //! - `restoring`: JSON: the stage that an unfinished restore has reached.
 //! - `stranded.db`: SQLite. Table `effects` has a row for each stranded row change: its stamp, the

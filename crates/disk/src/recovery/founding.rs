@@ -6,6 +6,7 @@ use meshrow_core::fleet_state::{FleetState, KeyMemory};
 use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
+use meshrow_schema::OUTCOMES;
 use meshrow_store::Database;
 
 use crate::client::replies;
@@ -115,11 +116,14 @@ fn first_txn(member: MemberId, member_info: MemberInfo, wall: Micros) -> Result<
     Ok(Author::new(OriginId(random_id()?)).found(wall, FleetId(random_id()?), member, member_info))
 }
 
-/// Versions, tombstones and saved replies all name origins that the new fleet does not have.
+/// Versions, tombstones, saved replies and outcomes all name origins that the new fleet does not have.
 fn forget_history(db: &mut Database) -> Result<(), Error> {
     replies::forget_all(db.connection())?;
     db.connection().execute_batch(
         "DROP TABLE IF EXISTS _meshrow_keys; DROP TABLE IF EXISTS _meshrow_older_keys",
     )?;
+    if db.catalog().table(OUTCOMES).is_some_and(|it| it.is_linearizable()) {
+        db.connection().execute(&format!("DELETE FROM {OUTCOMES}"), [])?;
+    }
     Ok(db.forget_versions()?)
 }

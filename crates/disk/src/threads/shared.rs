@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use meshrow_core::engine::Event;
-use meshrow_core::fleet_state::{Awaited, FleetState};
+use meshrow_core::fleet_state::{Awaited, FleetState, KeyTime};
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::timeline::Timeline;
 use meshrow_core::txn::Txn;
@@ -19,6 +19,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 
 use crate::client::barricade::Undecided;
+use crate::client::replies::clock::KeyClock;
 use crate::client::shown::Shown;
 use crate::directory::scratch_in;
 use crate::integrity::audit::refusals::Refusals;
@@ -61,6 +62,7 @@ pub struct Shared {
     /// When the writer began its present work; `None` while it waits for some.
     pub busy_since: Mutex<Option<Instant>>,
     pub timeline: Mutex<Timeline>,
+    pub key_clock: KeyClock,
     /// Whether the engine has said that the node answers clients.
     pub is_ready: AtomicBool,
     /// Whether it has said that the node is fetching what it has missed.
@@ -120,6 +122,7 @@ impl Shared {
             stats: Mutex::default(),
             busy_since: Mutex::default(),
             timeline: Mutex::default(),
+            key_clock: KeyClock::default(),
             is_ready: AtomicBool::new(false),
             may_publish: AtomicBool::new(false),
             sequel: Mutex::default(),
@@ -187,9 +190,10 @@ impl Shared {
         self.timeline.lock().time(now)
     }
 
-    pub fn sure_time(&self) -> Option<Micros> {
+    /// The time by which idempotency keys are judged.
+    pub fn sure_time(&self) -> Option<KeyTime> {
         let now = (self.options.clock)();
-        self.timeline.lock().sure_time(now)
+        self.key_clock.time(*self.timeline.lock(), now)
     }
 
     /// The time for a new stamp.

@@ -1,6 +1,7 @@
 //! How soon the audit finds rows that differ, and which nodes then refuse their table.
 
 mod choosing;
+mod leading;
 mod refusing;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -1,5 +1,7 @@
 //! Linearizable tables on real processes.
 
+mod sizes;
+
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -44,7 +46,7 @@ fn current(node: &Http, sql: &str) -> Value {
     reply.unwrap().rows()
 }
 
-fn returned(reply: &Reply) -> u64 {
+pub fn returned(reply: &Reply) -> u64 {
     reply.ok()["results"][0]["rows"][0][0].as_u64().unwrap()
 }
 

@@ -4,6 +4,7 @@ mod clocks;
 mod names;
 mod random;
 mod released;
+mod ways;
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -572,8 +573,9 @@ fn no_replay_repeats_a_keyed_write_that_an_old_image_has_run_again() {
     fleet.converge();
     take_image(&fleet, "n4", &image);
     fleet.partition("n3,n4").unwrap();
-    let key = new_key();
-    node.write_keyed(&key, "", ADD).ok();
+    // A UUIDv7 would be refused for good.
+    let key = "bare";
+    node.write_keyed(key, "", ADD).ok();
     node.write(INSERT).ok();
     holder.write_keyed(&new_key(), "", ADD).ok();
     eventually("all three have reached the holder", || holder.count() == 3);
@@ -582,7 +584,7 @@ fn no_replay_repeats_a_keyed_write_that_an_old_image_has_run_again() {
     fs::rename(&image, &home).unwrap();
     fleet.start("n4").unwrap();
     eventually("n3 is retired", || fleet.n(0).post("/v1/members/n3/retire", "").status == 200);
-    eventually("the key runs again", || node.write_keyed(&key, "", ADD).status == 200);
+    eventually("the key runs again", || node.write_keyed(key, "", ADD).status == 200);
     fleet.start("n3").unwrap();
     eventually("its first run is stranded", || holder.status()["stranded"] == 3);
     let replay = || holder.post("/v1/stranded/replay", "");

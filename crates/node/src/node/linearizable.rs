@@ -9,7 +9,7 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::term::{self, Answer};
 use meshrow_core::token::Token;
-use meshrow_disk::{Found, Written, check_key_length, time_of_key};
+use meshrow_disk::{Found, Written, time_of_key};
 use meshrow_store::{Caller, Decision, Forwarded, Request, Schema};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -155,7 +155,6 @@ impl Node {
         let WriteOptions { caller, after, timeout, idempotency_key, strict: _, other_region: _ } =
             options;
         let key = idempotency_key.as_deref();
-        key.map(check_key_length).transpose()?;
         let is_script = matches!(request, Request::Script(_));
         let has_looked = matches!(&request, Request::Script(it) if it.has_looked);
         let forwarded = Forwarded::new(request, key.map(|key| (key, time_of_key(key))), schema)?;

@@ -14,6 +14,7 @@ mod figures;
 mod following;
 mod handover;
 mod history;
+mod keys;
 mod leases;
 mod leaving;
 mod linearizable;

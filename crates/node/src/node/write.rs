@@ -6,15 +6,15 @@ use std::time::{Duration, Instant};
 use meshrow_api::words::some_of;
 use meshrow_api::{ApiError, Code, Statement, WriteReply};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{MILLI, Micros};
-use meshrow_core::timeline::AGREEMENT;
+use meshrow_core::ids::Micros;
 use meshrow_core::token::Token;
-use meshrow_disk::{AWAITS_SEAL, Written, time_of_key};
+use meshrow_disk::{AWAITS_SEAL, Written};
 use meshrow_store::{Caller, Rehearsals, Request, Schema, Script};
 use tokio::sync::Notify;
 
 use super::acknowledge::Saved;
 use super::cancel::Cancel;
+use super::keys::Way;
 use super::normalise::normalise;
 use super::stranded::absent_members;
 use super::{Node, aside_if, is_large};
@@ -65,14 +65,6 @@ impl Node {
                 Err(self.explain_doubt(error).await)
             }
             outcome => outcome,
-        }
-    }
-
-    /// A key never runs before the time that it carries, so one from a clock that is a little fast waits.
-    async fn await_time(&self, made: Micros) {
-        let ahead = self.0.disk.sure_time().map_or(0, |now| made.saturating_sub(now));
-        if (1..=AGREEMENT).contains(&ahead) {
-            tokio::time::sleep(Duration::from_micros(ahead + MILLI)).await;
         }
     }
 
@@ -138,9 +130,6 @@ impl Node {
         let started = Instant::now();
         crate::threads::note_write();
         options.caller.check_rate()?;
-        if let Some(made) = options.idempotency_key.as_deref().and_then(time_of_key) {
-            self.await_time(made).await;
-        }
         cancel.unless(self.await_start(&options.caller, &options.after, options.timeout)).await??;
         // Only now does the node have the schema that `after` names.
         let schema = self.latest_schema().await?;
@@ -148,9 +137,13 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         let pending = self.pending(options)?;
 
-        let written = match request.needs_leader(&schema) {
-            true => Box::pin(self.submit_to_leader(request, &schema, options, cancel)).await,
-            false => self.submit_to_writer(request, options, cancel).await,
+        let way = if request.needs_leader(&schema) { Way::Claim } else { Way::Plain };
+        if let Some(key) = &options.idempotency_key {
+            self.judge_key(key, way, options.timeout).await?;
+        }
+        let written = match way {
+            Way::Claim => Box::pin(self.submit_to_leader(request, &schema, options, cancel)).await,
+            _ => self.submit_to_writer(request, options, cancel).await,
         };
         let written = written.map_err(|it| self.blame_unbuilt(it, started))?;
         let reply = pending.acknowledge(Saved::Transaction(&written), cancel).await?;

@@ -15,7 +15,9 @@ use crate::plan::columns::{defaults, is_widening};
 use crate::plan::{described, doubt_in_column};
 use crate::rules::{is_checked_json, split_validity_tests};
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, canonical, clauses, has_words};
-use crate::{Catalog, Column, Error, Generated, Index, LOCKS, Table, View, forms, plan, quote};
+use crate::{
+    Catalog, Column, Error, Generated, Index, LOCKS, OUTCOMES, Table, View, forms, plan, quote,
+};
 
 /// A plan for a schema file. It has no steps if the file describes the live schema.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -46,16 +48,18 @@ impl Diff {
 }
 
 /// Compares `file`, the whole schema that is wanted, with `live`. Case, quoting, comments and the
-/// order of columns make no difference. What the file lacks is dropped, but for [`LOCKS`].
+/// order of columns make no difference. What the file lacks is dropped, but for [`LOCKS`] and [`OUTCOMES`].
 pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     // Whatever differs from the live schema is judged at the end, with the whole plan.
     let (file, describe) = (tidy(file), |ddl: &str| described(ddl, &|name| live.has_name(name)));
     let mut wanted = describe(&file)?;
-    // Without its table, a lock that is held could be taken again.
-    if let Some(locks) = live.table(LOCKS).filter(|it| it.is_linearizable())
-        && !wanted.has_name(LOCKS)
+    // Without these, a lock that is held could be taken again, and a keyed write could run again.
+    if let Some(own) = [LOCKS, OUTCOMES]
+        .into_iter()
+        .filter(|name| !wanted.has_name(name))
+        .find_map(|name| live.table(name).filter(|it| it.is_linearizable()))
     {
-        wanted = describe(&format!("{};\n{file}", locks.sql))?;
+        wanted = describe(&format!("{};\n{file}", own.sql))?;
     }
     let mut edits = Vec::new();
     for table in &live.tables {

@@ -82,31 +82,28 @@ impl Draft {
     /// writes would run again.
     fn check_linearizable_tables(&self) -> Result<(), Error> {
         let outcomes = |catalog: &Catalog| catalog.table(OUTCOMES).map(|it| it.id);
-        let old = self.old.tables.iter().filter(|it| it.is_linearizable());
-        for table in old.filter_map(|it| self.catalog.table_by_id(it.id)) {
+        let mut old = self.old.tables.iter().filter(|it| it.is_linearizable());
+        for table in old.clone().filter_map(|it| self.catalog.table_by_id(it.id)) {
             if !table.is_linearizable() {
                 refuse!(
                     "{} must stay linearizable. Create a new table, and copy the rows",
                     table.name
                 );
-            } else if outcomes(&self.old) != outcomes(&self.catalog) {
-                refuse!(
-                    "{OUTCOMES} has the idempotency keys of linearizable tables, and goes with the last"
-                );
             }
+        }
+        if old.any(|it| it.name == OUTCOMES) && outcomes(&self.old) != outcomes(&self.catalog) {
+            refuse!("{OUTCOMES} has the idempotency keys of writes that have run, and must stay");
         }
         Ok(())
     }
 
-    /// The table of outcomes comes with the first linearizable table, and goes with the last.
+    /// The table of outcomes comes with the first linearizable table, and then stays.
     pub(super) fn finish_linearizable_tables(&mut self) -> Result<(), Error> {
         inspect::refresh_statements(&self.conn, &mut self.catalog)?;
         self.check_linearizable_tables()?;
         let mut others = self.catalog.tables.iter().filter(|it| it.name != OUTCOMES);
         if others.any(|it| it.is_linearizable()) {
             self.add_outcomes()?;
-        } else if self.has_outcomes() {
-            self.run(format!("DROP TABLE {OUTCOMES}"), Some(OUTCOMES.into()), None)?;
         }
         inspect::refresh_statements(&self.conn, &mut self.catalog)
     }

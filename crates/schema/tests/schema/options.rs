@@ -140,9 +140,9 @@ fn a_linearizable_table_keeps_its_option_and_its_outcomes() {
     for (ddl, words) in [
         ("ALTER TABLE hosts DROP CONSTRAINT meshrow_linearizable", "hosts must stay linearizable"),
         ("ALTER TABLE meshrow_outcomes DROP CONSTRAINT meshrow_linearizable", "must stay"),
-        ("DROP TABLE meshrow_outcomes", "goes with the last"),
-        ("ALTER TABLE meshrow_outcomes RENAME TO other", "goes with the last"),
-        ("DROP TABLE hosts; ALTER TABLE meshrow_outcomes RENAME TO other", "goes with the last"),
+        ("DROP TABLE meshrow_outcomes", "keys of writes"),
+        ("ALTER TABLE meshrow_outcomes RENAME TO other", "keys of writes"),
+        ("DROP TABLE hosts; ALTER TABLE meshrow_outcomes RENAME TO other", "keys of writes"),
     ] {
         let refusal = plan(&catalog, &[ddl]).expect_err(ddl).to_string();
         assert!(refusal.contains(words), "{ddl}: {refusal}");
@@ -150,7 +150,14 @@ fn a_linearizable_table_keeps_its_option_and_its_outcomes() {
     assert!(diff(&catalog, "CREATE TABLE hosts (name TEXT PRIMARY KEY, ip TEXT)").is_err());
     let dropping = diff(&catalog, BANS).unwrap().ddl().join(";");
     for ddl in ["DROP TABLE hosts", &dropping] {
-        assert!(after(&[HOSTS, ddl]).table("meshrow_outcomes").is_none(), "{ddl}");
+        assert!(after(&[HOSTS, ddl]).table("meshrow_outcomes").is_some(), "{ddl}");
+        assert!(
+            diff(&after(&[HOSTS, ddl]), "")
+                .unwrap()
+                .ddl()
+                .iter()
+                .all(|it| !it.contains("outcomes"))
+        );
     }
 }
 

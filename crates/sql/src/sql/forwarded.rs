@@ -5,8 +5,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use meshrow_core::ids::{HlcTimestamp, Micros, TxnId};
+use meshrow_core::lane::if_present;
+use meshrow_core::term::MAX_BODY_BYTES;
 use meshrow_core::token::Position;
 use meshrow_model::{ApiError, Code, Statement, StatementResult, Value};
 use serde::de::DeserializeOwned;
@@ -28,6 +31,9 @@ pub struct Forwarded {
     /// It may read or write an ordinary table.
     pub(crate) is_mixed: bool,
     work: Work,
+    /// It comes with a key, except from 0.6.0.
+    #[serde(deserialize_with = "if_present")]
+    pub(crate) secret: Option<Secret>,
 }
 
 /// A token's name and limits. Its own node keeps to its rate.
@@ -40,6 +46,15 @@ pub(crate) struct Key {
     pub name: [u8; 16],
     pub statements: [u8; 8],
     pub made: Option<Micros>,
+}
+
+/// A hash of an idempotency key, its statements and its sender's name. No node saves it.
+pub(crate) type Secret = [u8; 32];
+
+impl Key {
+    pub fn name_of(key: &str) -> [u8; 16] {
+        xxh3_128(key.as_bytes()).to_le_bytes()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -150,16 +165,15 @@ impl Forwarded {
         }
         let is_mixed = given.iter().any(|it| schema.routing().mixes(&it.sql));
         let work = Work::Statements(Json(given));
-        let hashed = |(name, made): (&str, _)| {
-            let statements =
-                xxh3_64(&postcard::to_stdvec(&work).map_err(unreadable)?).to_le_bytes();
-            Ok::<_, ApiError>(Key {
-                name: xxh3_128(name.as_bytes()).to_le_bytes(),
-                statements,
-                made,
-            })
+        let hashed = |(text, made): (&str, _)| {
+            let mut bytes = postcard::to_stdvec(&work).map_err(unreadable)?;
+            let statements = xxh3_64(&bytes).to_le_bytes();
+            bytes = postcard::to_extend(&(text, &sender.0), bytes).map_err(unreadable)?;
+            let secret = digest(&SHA256, &bytes).as_ref().try_into().expect("it has 32 bytes");
+            Ok::<_, ApiError>((Key { name: Key::name_of(text), statements, made }, secret))
         };
-        Ok(Self { sender, key: key.map(hashed).transpose()?, is_mixed, work })
+        let (key, secret) = key.map(hashed).transpose()?.unzip();
+        Ok(Self { sender, key, is_mixed, work, secret })
     }
 
     /// It is a conflict if the script relies on having been alone, since only its own node can tell that.
@@ -210,13 +224,15 @@ impl Forwarded {
         Ok(Self {
             sender: Sender::of(script.lines().next().map_or(Caller::unlimited(), |it| &it.caller)),
             key: None,
+            secret: None,
             is_mixed: script.lines().any(|it| schema.routing().mixes(&it.statement.sql)),
             work: Work::Script { version, steps, new, undone },
         })
     }
 
     pub fn encode(&self) -> Result<Bytes, ApiError> {
-        postcard::to_stdvec(self).map(Bytes::from).map_err(unreadable)
+        let bytes = postcard::to_stdvec(self).map_err(unreadable)?;
+        if bytes.len() <= MAX_BODY_BYTES { Ok(bytes.into()) } else { Err(too_large()) }
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, ApiError> {
@@ -266,6 +282,12 @@ pub(crate) struct Outcome {
     /// Its bundle, if it changed any row.
     pub txn: Option<TxnId>,
     pub results: Result<Json<Vec<StatementResult>>, Json<ApiError>>,
+}
+
+impl Outcome {
+    pub fn refused(error: ApiError) -> Self {
+        Self { txn: None, results: Err(Json(error)) }
+    }
 }
 
 /// The leader's reply.

@@ -5,7 +5,7 @@
 #![allow(unsafe_code)]
 
 use std::borrow::Cow;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_int};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
@@ -14,7 +14,7 @@ use parking_lot::RwLock;
 use rusqlite::vtab::{
     Context, Filters, IndexConstraintOp, IndexInfo, Module, VTab, VTabConnection, VTabCursor,
 };
-use rusqlite::{Connection, Result, ffi};
+use rusqlite::{Connection, Error, Result, ffi};
 
 pub const MEMBERS_TABLE: &str = "meshrow_members";
 const COLUMNS: &CStr = meshrow_schema::MEMBERS_COLUMNS;
@@ -24,6 +24,7 @@ static ROWS: LazyLock<RwLock<Arc<[MemberRow]>>> = LazyLock::new(RwLock::default)
 
 thread_local! {
     static PINNED: RefCell<Option<Arc<[MemberRow]>>> = const { RefCell::new(None) };
+    static IS_FOR_ANOTHER_NODE: Cell<bool> = const { Cell::new(false) };
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +59,14 @@ pub fn members() -> Arc<[MemberRow]> {
 /// Makes this thread's statements see these rows from now on, so that several of them agree.
 pub fn pin_members(rows: Arc<[MemberRow]>) {
     PINNED.set(Some(rows));
+}
+
+/// Runs statements that another node may have been sent. They fail if they read how this node sees a member.
+pub(crate) fn without_own_view<T>(run: impl FnOnce() -> T) -> T {
+    IS_FOR_ANOTHER_NODE.set(true);
+    let outcome = run();
+    IS_FOR_ANOTHER_NODE.set(false);
+    outcome
 }
 
 pub(crate) fn install(conn: &Connection) -> Result<()> {
@@ -146,6 +155,10 @@ unsafe impl VTabCursor for Cursor {
         match column {
             0..4 => context.set_result([name, region, address, id][column as usize].as_str()),
             4 => context.set_result(*voter),
+            _ if IS_FOR_ANOTHER_NODE.get() => Err(Error::ModuleError(format!(
+                "a write to a linearizable table runs on the leader, so it cannot read self, alive \
+                 or rtt_ms of {MEMBERS_TABLE}: query them first, and pass the values"
+            ))),
             5 => context.set_result(*alive),
             6 => context.set_result(*is_self),
             _ => context.set_result(*rtt_ms),

@@ -37,9 +37,9 @@ impl Routing {
         routing
     }
 
-    /// Whether the schema has any linearizable table.
+    /// Whether the schema has any linearizable table, other than the outcomes that earlier ones have left.
     pub fn has_any(&self) -> bool {
-        !self.linearizable.is_empty()
+        self.linearizable.iter().any(|it| it != meshrow_schema::OUTCOMES)
     }
 
     pub fn is_linearizable(&self, table: &str) -> bool {

@@ -11,6 +11,10 @@ fn info(name: &str) -> MemberInfo {
     MemberInfo { name: name.into(), region: String::new(), address, http: String::new() }
 }
 
+fn at(now: Micros) -> Option<KeyTime> {
+    Some(KeyTime { now, whole_since: now })
+}
+
 /// Admits the member if it is new, and gives its start.
 fn start_of(state: &mut FleetState, member: MemberId, name: &str, time: Micros) -> Txn {
     let join = Control::Join { member, member_info: info(name) };
@@ -42,11 +46,11 @@ fn fleet() -> (FleetState, KeyMemory) {
 #[test]
 fn a_new_disk_under_an_old_name_runs_only_keys_that_are_younger_and_not_from_the_future() {
     let (mut state, first) = fleet();
-    assert_eq!(first.judge(None, 101, &state), Ok(()));
-    assert_eq!(first.judge(Some(99), NOW, &state), Err(Unjudged::TooOld));
+    assert_eq!(first.judge(None, at(101), &state), Ok(()));
+    assert_eq!(first.judge(Some(99), at(NOW), &state), Err(Unjudged::TooOld));
     let mut memory = KeyMemory::default();
     start(&mut state, &mut memory, (MemberId(3), "b"), NOW, false);
-    let judge = |made, now| memory.judge(made, now, &state);
+    let judge = |made, now| memory.judge(made, at(now), &state);
     assert_eq!(judge(Some(NOW - 1), NOW + 5), Err(Unjudged::Lost(1)));
     assert_eq!(judge(Some(NOW + 1), NOW + 5), Ok(()));
     assert_eq!(judge(Some(NOW + 6), NOW + 5), Err(Unjudged::Ahead(1)));
@@ -58,14 +62,49 @@ fn a_new_disk_under_an_old_name_runs_only_keys_that_are_younger_and_not_from_the
 fn a_boot_leaves_a_doubt_that_a_restart_keeps_and_a_copy_has_lost_keys() {
     let (mut state, mut memory) = fleet();
     start(&mut state, &mut memory, (FIRST, "b"), NOW, true);
-    assert_eq!(memory.judge(None, NOW, &state), Ok(()));
+    assert_eq!(memory.judge(None, at(NOW), &state), Ok(()));
     for (time, is_latest) in [(NOW + 10, false), (NOW + 20, true)] {
         start(&mut state, &mut memory, (FIRST, "b"), time, is_latest);
-        assert_eq!(memory.judge(None, time, &state), Err(Unjudged::Doubted));
-        assert_eq!(memory.judge(Some(NOW + 10), time, &state), Ok(()));
+        assert_eq!(memory.judge(None, at(time), &state), Err(Unjudged::Doubted));
+        assert_eq!(memory.judge(Some(NOW + 10), at(time), &state), Ok(()));
     }
     start(&mut state, &mut memory, (MemberId(3), "b"), NOW + 30, false);
-    assert_eq!(memory.judge(Some(NOW + 29), NOW + 30, &state), Err(Unjudged::Lost(1)));
+    assert_eq!(memory.judge(Some(NOW + 29), at(NOW + 30), &state), Err(Unjudged::Lost(1)));
+}
+
+#[test]
+fn a_key_from_before_a_boot_is_refused_for_good_even_by_a_lone_node() {
+    let (mut state, mut memory) = fleet();
+    state.members.remove(&MemberId(1));
+    for (time, is_latest) in [(NOW, false), (NOW + 10, true)] {
+        let start = Control::Start { member: FIRST, member_info: info("b") };
+        let start = Author::new(OriginId(time)).control(&state, time, start).unwrap();
+        memory.start(&start, is_latest, time, &state);
+        let judge = |made| memory.judge(made, at(2 * NOW), &state);
+        assert_eq!(
+            [Some(NOW - 1), Some(NOW), None].map(judge),
+            [Err(Unjudged::Booted), Ok(()), Ok(())]
+        );
+    }
+}
+
+#[test]
+fn stamps_that_are_ahead_keep_no_fresh_key_from_running() {
+    for member in [FIRST, MemberId(3)] {
+        let (mut state, mut memory) = fleet();
+        let start = start_of(&mut state, member, "b", NOW + 3600 * SECOND);
+        memory.start(&start, false, NOW, &state);
+        let time = Some(KeyTime { now: NOW + 2 * SECOND, whole_since: NOW });
+        let runs = |made| memory.judge(Some(made), time, &state).is_ok();
+        assert_eq!([NOW - 1, NOW + 2 * SECOND].map(runs), [false, true]);
+    }
+}
+
+#[test]
+fn a_memory_that_0_6_0_saved_is_read() {
+    let saved = postcard::to_stdvec(&(FIRST, "b", 1_u64, 2_u64, 3_u64)).unwrap();
+    let expected = KeyMemory { lost: 1, doubted: 2, oldest: 3, ..KeyMemory::whole(FIRST, "b") };
+    assert_eq!(postcard::from_bytes(&saved), Ok(expected));
 }
 
 #[test]
@@ -92,17 +131,17 @@ fn a_name_that_a_member_has_given_up_is_no_new_name() {
     assert_eq!(merged.since_6, state.since_6);
     let mut memory = KeyMemory::default();
     start(&mut state, &mut memory, (MemberId(3), "b"), NOW + 1, false);
-    assert_eq!(memory.judge(None, NOW + BARE_KEY_LIFE, &state), Err(Unjudged::Lost(2)));
+    assert_eq!(memory.judge(None, at(NOW + BARE_KEY_LIFE), &state), Err(Unjudged::Lost(2)));
 }
 
 #[test]
 fn without_the_time_only_a_bare_key_runs_and_only_on_a_disk_that_has_lost_none() {
     let (mut state, first) = fleet();
-    assert_eq!(first.judge_timeless(None, &state), Ok(()));
-    assert_eq!(first.judge_timeless(Some(NOW), &state), Err(Unjudged::Timeless));
+    assert_eq!(first.judge(None, None, &state), Ok(()));
+    assert_eq!(first.judge(Some(NOW), None, &state), Err(Unjudged::Timeless));
     let mut memory = KeyMemory::default();
     start(&mut state, &mut memory, (MemberId(3), "b"), NOW, false);
-    assert_eq!(memory.judge_timeless(None, &state), Err(Unjudged::Timeless));
+    assert_eq!(memory.judge(None, None, &state), Err(Unjudged::Timeless));
 }
 
 #[test]

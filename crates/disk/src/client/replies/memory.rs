@@ -3,7 +3,7 @@
 //! Each change is the note of the transaction that caused it, so recovery repeats it. A snapshot's
 //! change is part of the file that it installs.
 
-use meshrow_core::control::Control;
+use meshrow_core::control::{Control, Decree};
 use meshrow_core::fleet_state::{FleetState, KeyMemory, Unjudged};
 use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND};
 use meshrow_core::txn::Txn;
@@ -12,7 +12,7 @@ use meshrow_store::Database;
 use rusqlite::Connection;
 use uuid::{Uuid, Variant, Version};
 
-use super::{Key, REGAINED_PREFIX};
+use super::{Key, OF_NAMESAKE, REGAINED_PREFIX};
 use crate::Error;
 use crate::writer::replica::Replica;
 
@@ -80,11 +80,16 @@ impl Witness {
     ) -> Result<Option<Vec<u8>>, Error> {
         let Replica { fleet_state, key_memory, .. } = replica;
         let Some(Control::Start { member, .. }) = txn.control() else {
-            return Ok(regained(txn, replica).map(|key| postcard::to_stdvec(&key)).transpose()?);
+            let key = regained(txn, replica).or_else(|| pushed_out(txn, fleet_state));
+            return Ok(key.map(|key| postcard::to_stdvec(&key)).transpose()?);
         };
         let (mut memory, began) = (key_memory.clone(), self.began(fleet_state));
         if txn.id().origin == self.origin {
             let mut memory = with_released(memory, (*member, txn.stamp().time), replica)?;
+            if !fleet_state.has_format_7() && fleet_state.next_key_to_go().is_some() {
+                // 0.6.0 kept nothing of the migrations' keys that it dropped.
+                memory.drop_before(now());
+            }
             memory.start(txn, self.is_latest, now(), fleet_state);
             return note_of(&memory).map(Some);
         }
@@ -104,9 +109,15 @@ impl Witness {
     ) -> Result<(), Error> {
         let saved = load(db.connection())?;
         let mut memory = saved.unwrap_or_else(|| KeyMemory::inherited(member, held));
-        let began = self.began(held);
+        let (began, before) = (self.began(held), memory.clone());
         if memory.is_passed_by(held, next, self.is_latest || began.is_some()) {
             memory.lose_earlier(began, now.max(next.clock()));
+        }
+        if next.next_key_to_go() != held.next_key_to_go() {
+            // The node has not seen which migrations' keys were pushed out.
+            memory.drop_before(now);
+        }
+        if memory != before {
             store(db, &memory)?;
         }
         Ok(())
@@ -120,6 +131,17 @@ pub fn regained(txn: &Txn, Replica { fleet_state, key_memory, .. }: &Replica) ->
     let author = fleet_state.origins().get(&txn.id().origin)?.member;
     let fingerprint = u128::from(txn.stamp().time) << 64 | u128::from(author != memory.member());
     memory.is_own(author, fleet_state).then(|| Key { fingerprint, ..Key::of_regained(tag) })
+}
+
+/// Stands for the key that a migration's decree pushes out of the fleet state.
+fn pushed_out(txn: &Txn, fleet_state: &FleetState) -> Option<Key> {
+    let Control::Decree { number, decree: Decree::Migration(migration) } = txn.control()? else {
+        return None;
+    };
+    let is_new = *number > fleet_state.decree_number() && migration.key.is_some();
+    let oldest = fleet_state.next_key_to_go().filter(|_| is_new)?;
+    let fingerprint = u128::from(txn.stamp().time) << 64 | u128::from(OF_NAMESAKE);
+    Some(Key { fingerprint, ..Key::of_regained(oldest.name) })
 }
 
 /// Adds what 0.5.0 or earlier may have done to the replies before this start. That can run on the disk
@@ -147,7 +169,7 @@ fn with_released(
 }
 
 /// The refusal of a key that the node does not know.
-pub(super) fn refusal(key: &str, why: Unjudged) -> ApiError {
+pub fn refusal(key: &str, why: Unjudged) -> ApiError {
     let seconds = |time: Micros| time as f64 / SECOND as f64;
     let cause = match why {
         Unjudged::Ahead(by) => {
@@ -164,7 +186,12 @@ pub(super) fn refusal(key: &str, why: Unjudged) -> ApiError {
             (seconds(left) / 60.0).ceil()
         ),
         Unjudged::Lost(_) | Unjudged::TooOld => "that key is older than its memory".into(),
-        Unjudged::Timeless => "no peer has confirmed the time since its clock leapt".into(),
+        Unjudged::Booted => {
+            "that key is from before its machine booted, and its disk may be an old image".into()
+        }
+        Unjudged::Timeless => {
+            "no peer has confirmed the time since its clock leapt, or its machine booted".into()
+        }
         Unjudged::Doubted => AWAITS_SEAL.into(),
     };
     let error = format!(

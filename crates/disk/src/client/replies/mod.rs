@@ -5,6 +5,7 @@
 //! The transaction carries a hash of the key, so a disk that was rolled back learns from its peers
 //! which keys it has used. A key that is in no table runs only if the node's [`memory`] reaches back to it.
 
+pub mod clock;
 pub mod leaving;
 pub mod listed;
 pub mod memory;
@@ -13,7 +14,7 @@ pub mod released;
 use std::io;
 
 use meshrow_core::control::MigrationKey;
-use meshrow_core::fleet_state::{FleetState, KeyMemory};
+use meshrow_core::fleet_state::{FleetState, KeyMemory, KeyTime, Unjudged};
 use meshrow_core::ids::{HlcTimestamp, Micros, TxnId};
 use meshrow_core::rows::Value;
 use meshrow_core::token::{Position, Token};
@@ -52,7 +53,7 @@ const REPLIES: OwnQueue = OwnQueue {
 };
 
 /// The keys of other members with this node's name. Each may be this node on another disk, or another
-/// node, whose keys must push out none of this one's.
+/// node, whose keys must push out none of this one's. Those of migrations come here when the fleet state drops them.
 const NAMESAKES: OwnQueue = OwnQueue {
     table: "_meshrow_namesakes",
     add: "INSERT OR REPLACE INTO _meshrow_namesakes (key, note) VALUES (?, ?)",
@@ -107,18 +108,11 @@ fn fingerprint(statements: impl Serialize) -> Result<u128, ApiError> {
 
 impl Key {
     pub fn new(text: String, statements: &Statements) -> Result<Self, ApiError> {
-        check_length(&text)?;
         Ok(Self { text, fingerprint: fingerprint(statements.given())?, after: Vec::new() })
     }
 
-    /// Refuses a key that would pass for one of those that the node makes itself.
     pub fn of_client(text: String, statements: &Statements) -> Result<Self, ApiError> {
-        if let Some(prefix) =
-            [REPLAY_PREFIX, REGAINED_PREFIX].into_iter().find(|it| text.starts_with(it))
-        {
-            let error = format!("an Idempotency-Key must not begin with {prefix:?}");
-            return Err(ApiError::new(Code::BadRequest, error));
-        }
+        check_form(&text)?;
         Self::new(text, statements)
     }
 
@@ -134,7 +128,7 @@ impl Key {
 
     /// What its transaction carries.
     pub fn tag(&self) -> u64 {
-        xxh3_64(self.text.as_bytes())
+        tag_of(&self.text)
     }
 
     /// The key under which a write with this tag is kept, if it came back from a peer.
@@ -158,23 +152,12 @@ impl Key {
     pub fn check_new(
         &self,
         memory: Option<&KeyMemory>,
-        now: Option<Micros>,
+        time: Option<KeyTime>,
         fleet_state: &FleetState,
     ) -> Result<(), ApiError> {
         let Some(memory) = memory else { return Ok(()) };
-        let made = memory::time_of_key(&self.text);
-        let verdict = match now {
-            Some(now) => memory.judge(made, now, fleet_state),
-            None => memory.judge_timeless(made, fleet_state),
-        };
+        let verdict = memory.judge(memory::time_of_key(&self.text), time, fleet_state);
         verdict.map_err(|why| memory::refusal(&self.text, why))
-    }
-
-    /// Whether a peer has brought a write with this key, of this member or a namesake.
-    fn is_regained(&self, db: &Database) -> Result<bool, Error> {
-        let sql = "SELECT 1 FROM _meshrow_replies WHERE key = ?1
-                   UNION ALL SELECT 1 FROM _meshrow_namesakes WHERE key = ?1";
-        Ok(db.connection().prepare_cached(sql)?.exists([Self::of_regained(self.tag()).text])?)
     }
 
     /// Says `false` only if there is no [earlier reply](Self::earlier_reply), which is quicker to tell.
@@ -203,14 +186,14 @@ impl Key {
         let mut find =
             db.connection().prepare_cached("SELECT note FROM _meshrow_replies WHERE key = ?")?;
         let found = find.query_row([&self.text], |row| row.get::<_, Vec<u8>>(0)).optional()?;
-        if found.is_none() && !self.is_regained(db)? {
+        if found.is_none() && !is_used(db.connection(), &self.text)? {
             return Ok(None);
         }
         let bytes = found.unwrap_or_default();
         if bytes.is_empty() {
             let error = format!(
                 "a write with the Idempotency-Key {:?} has been committed already, and its reply \
-                 was lost when this node's files were damaged or rolled back",
+                 was lost when this node's files were damaged or rolled back, or is no longer kept",
                 self.text
             );
             return Ok(Some(Err(ApiError::new(Code::Conflict, error))));
@@ -309,18 +292,54 @@ impl Key {
     }
 }
 
-/// What the fleet remembers of a migration's idempotency key.
-pub fn migration_key(text: &str, ddl: &[String]) -> Result<MigrationKey, ApiError> {
-    check_length(text)?;
-    let statements = postcard::to_stdvec(ddl).map_err(Error::from)?;
-    Ok(MigrationKey { name: xxh3_64(text.as_bytes()), statements: xxh3_64(&statements) })
+/// What a node's replies say of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recalled {
+    Used,
+    Perhaps(Unjudged),
+    Never,
 }
 
-pub fn check_length(key: &str) -> Result<(), ApiError> {
-    if (1..=MAX_KEY_BYTES).contains(&key.len()) {
-        return Ok(());
+/// The `judge` is asked about a key that is not there, with the time that it carries.
+pub fn recall(
+    file: &Connection,
+    key: &str,
+    judge: impl FnOnce(&KeyMemory, Option<Micros>) -> Result<(), Unjudged>,
+) -> Result<Recalled, Error> {
+    if is_used(file, key)? {
+        return Ok(Recalled::Used);
     }
-    let error = format!("an Idempotency-Key must have 1 to {MAX_KEY_BYTES} bytes");
+    let doubt = memory::load(file)?.and_then(|it| judge(&it, memory::time_of_key(key)).err());
+    Ok(doubt.map_or(Recalled::Never, Recalled::Perhaps))
+}
+
+/// Whether the key has a reply, or a marker in place of one.
+fn is_used(file: &Connection, key: &str) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM _meshrow_replies WHERE key = ?1
+               UNION ALL SELECT 1 FROM _meshrow_replies WHERE key = ?2
+               UNION ALL SELECT 1 FROM _meshrow_namesakes WHERE key = ?2";
+    Ok(file.prepare_cached(sql)?.exists([key, &Key::of_regained(tag_of(key)).text])?)
+}
+
+/// What a key's transaction carries, and the name by which the fleet remembers a migration's key.
+pub fn tag_of(key: &str) -> u64 {
+    xxh3_64(key.as_bytes())
+}
+
+/// What the fleet remembers of a migration's idempotency key.
+pub fn migration_key(text: &str, ddl: &[String]) -> Result<MigrationKey, ApiError> {
+    check_form(text)?;
+    let statements = postcard::to_stdvec(ddl).map_err(Error::from)?;
+    Ok(MigrationKey { name: tag_of(text), statements: xxh3_64(&statements) })
+}
+
+/// Refuses a key that is too long, or would pass for one of those that the node makes itself.
+pub fn check_form(key: &str) -> Result<(), ApiError> {
+    let error = match [REPLAY_PREFIX, REGAINED_PREFIX].into_iter().find(|it| key.starts_with(it)) {
+        Some(prefix) => format!("an Idempotency-Key must not begin with {prefix:?}"),
+        None if (1..=MAX_KEY_BYTES).contains(&key.len()) => return Ok(()),
+        None => format!("an Idempotency-Key must have 1 to {MAX_KEY_BYTES} bytes"),
+    };
     Err(ApiError::new(Code::BadRequest, error))
 }
 

@@ -45,6 +45,8 @@ struct Order {
     /// It has no DDL, and asks for the [`renewal`].
     renews: bool,
     key: Option<MigrationKey>,
+    /// As its client sent it.
+    key_text: Option<String>,
     if_version: Option<u64>,
     /// The schema on which a transaction has already run it.
     ran_on: Option<Arc<Schema>>,
@@ -88,7 +90,8 @@ impl Node {
         options.check()?;
         let results = vec![StatementResult::default(); ddl.len()];
         let key = options.idempotency_key.as_ref().map(|key| migration_key(key, &ddl));
-        let order = Order { key: key.transpose()?, if_version, ..Order::new(ddl)? };
+        let key_text = options.idempotency_key.clone();
+        let order = Order { key: key.transpose()?, key_text, if_version, ..Order::new(ddl)? };
         let reply = self.carry_out(order, None, options, &mut Cancel::default()).await?;
         Ok(MigrationReply { results, ..reply })
     }
@@ -362,6 +365,7 @@ impl Order {
             ddl: ddl.into(),
             renews: false,
             key: None,
+            key_text: None,
             if_version: None,
             ran_on: None,
             relies_on: None,

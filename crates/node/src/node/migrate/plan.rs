@@ -8,6 +8,7 @@ use meshrow_store::{SCHEMA_CHANGED, budget};
 use tokio::time::sleep;
 
 use super::{Order, POLL_EVERY};
+use crate::node::keys::Way;
 use crate::node::{Node, internal, unblock};
 
 /// The result of planning a request against the schema of decree number `base`.
@@ -56,6 +57,9 @@ impl Node {
                          use a new key for each migration";
             let repeated = (Some(used) == key).then_some(Plan::Repeated(schema_number));
             return repeated.ok_or_else(|| ApiError::new(Code::Conflict, error));
+        }
+        if let Some(key) = &order.key_text {
+            self.judge_key(key, Way::Migration, None).await?;
         }
         let catalog = self.catalog().await?;
         if let Some(wanted) = order.if_version.filter(|wanted| *wanted != catalog.version) {

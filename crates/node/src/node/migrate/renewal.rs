@@ -54,6 +54,7 @@ impl Node {
             ddl,
             renews: true,
             key: None,
+            key_text: None,
             if_version: None,
             ran_on: None,
             relies_on: None,

@@ -5,27 +5,33 @@
 
 mod knowledge;
 mod outcomes;
+mod saved;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, TxnId};
 use meshrow_core::rows::{self, Effect, TableId};
-use meshrow_core::term::{Ran, Request};
+use meshrow_core::term::{MAX_BUNDLE_BYTES, Ran, Request};
 use meshrow_model::{ApiError, Code};
+use meshrow_values::clock;
 
 pub use self::knowledge::{Keys, Lives};
 use self::outcomes::Outcomes;
+pub use self::outcomes::{Claimed, claimed};
 use super::Workspace;
 use crate::rows::table::Table;
 use crate::sql::forwarded::{Json, Outcome, Sender};
+use crate::sql::members::without_own_view;
 use crate::sql::runner::Runner;
-use crate::{Caller, Decision, Error, Forwarded, Limits, Local, MAX_FORWARDED_BYTES, Result};
+use crate::{
+    Caller, Decision, Error, Forwarded, Limits, Local, MAX_FORWARDED_BYTES, Result, refused,
+};
 
 /// How long one transaction may work, and how long that may take on a busy machine.
 const WORK: Duration = Duration::from_millis(250);
@@ -33,6 +39,13 @@ const RUN_TIME: Duration = Duration::from_millis(750);
 /// A bundle takes no further request after this long, or at this size.
 const BUNDLE_TIME: Duration = Duration::from_millis(20);
 const BUNDLE_BYTES: usize = 256 << 10;
+/// What one transaction's changes and results may take once they are encoded. The rest of a bundle is for the
+/// transactions before it, and for the upkeep of outcomes.
+const TRANSACTION_BYTES: usize = MAX_BUNDLE_BYTES - 2 * BUNDLE_BYTES;
+/// The most that a change to a plain row grows by when it says which delete it knew of.
+const KNEW_BYTES: usize = 24;
+/// An error may quote a value of any size, and is cut to this.
+const ERROR_BYTES: usize = 4096;
 /// While the copy stays on one commit, the write-ahead log cannot start over.
 const MAX_AGE: Duration = Duration::from_millis(100);
 const MAX_CALLERS: usize = 64;
@@ -56,6 +69,8 @@ pub struct Sequencer {
     shown_at: Option<Instant>,
     /// The number of the workspace's schema.
     schema_number: u64,
+    /// [`refused::changes`] before the workspace got its commit. Rows are mended while their table is refused.
+    refusals: u64,
     path: PathBuf,
     limits: Limits,
     /// The bundles that the workspace's commit may lack, oldest first.
@@ -93,6 +108,7 @@ impl Sequencer {
             workspace: None,
             shown_at: None,
             schema_number: 0,
+            refusals: 0,
             path: path.to_owned(),
             limits,
             pending: VecDeque::new(),
@@ -140,7 +156,9 @@ impl Sequencer {
         {
             self.let_go()?;
         }
-        if !is_stale && requests.iter().all(|it| it.body.is_empty()) {
+        let has_work = self.outcomes.is_due(time_of_day(stamp))
+            || requests.iter().any(|it| !it.body.is_empty());
+        if !is_stale && !has_work {
             let sealed = self.shown_at.map_or(sealed, |_| self.seen().prune_point());
             let (results, is_needless) = (vec![Bytes::new(); requests.len()], self.is_needless());
             return Ok(Ran { stamp, sealed, results, is_needless, ..Ran::default() });
@@ -155,7 +173,7 @@ impl Sequencer {
         }
     }
 
-    /// Gives nothing if a snapshot has pruned tombstones that the copy lacks.
+    /// Gives nothing if a snapshot has pruned tombstones that the copy lacks, or rows may have been mended since it was made.
     fn try_to_run(
         &mut self,
         live: &dyn Live,
@@ -173,18 +191,26 @@ impl Sequencer {
         let txn = TxnId { origin: stamp.origin, version: slot };
         let (began, mut bytes, mut decided) = (Instant::now(), 0, Vec::new());
         self.pending.push_back(Pending { slot, stamp, effects: Vec::new() });
-        self.workspace.iter_mut().try_for_each(|it| it.begin_for_clients())?;
+        let setting = (time_of_day(stamp), self.seen().has_format_7());
+        let workspace = self.workspace.as_mut().expect("it has been renewed");
+        workspace.begin_for_clients()?;
+        self.outcomes.begin_bundle(&workspace.conn, workspace.tables.catalog(), setting)?;
         for forwarded in forwarded {
             decided.push(forwarded.map(|it| self.decide(it, txn, &mut bytes)).transpose()?);
             if bytes >= BUNDLE_BYTES || began.elapsed() >= BUNDLE_TIME {
                 break;
             }
         }
+        let is_last = !self.has_tables();
         let workspace = self.workspace.as_mut().expect("it has been renewed");
-        let saved = self.outcomes.finish_bundle(&workspace.conn, workspace.tables.catalog())?;
+        let saved =
+            self.outcomes.finish_bundle(&workspace.conn, workspace.tables.catalog(), is_last)?;
         workspace.own("COMMIT")?;
 
         let mut last = self.pending.pop_back().expect("it has just been added");
+        if refused::changes() != self.refusals {
+            return Ok(None);
+        }
         let Some(mut deps) = self.say_what_it_knew(live, &mut last)? else { return Ok(None) };
         deps.push(self.seen().schema_stamp());
         let latest = deps.iter().map(|it| it.time).fold(self.seen().clock(), Micros::max);
@@ -210,29 +236,39 @@ impl Sequencer {
         txn: TxnId,
         bytes: &mut usize,
     ) -> Result<(Outcome, u64)> {
-        let refused = |error| Outcome { txn: None, results: Err(Json(error)) };
+        let refused = |mut error: ApiError| {
+            error.error.truncate(error.error.floor_char_boundary(ERROR_BYTES));
+            Outcome::refused(error)
+        };
         let forwarded = match forwarded {
             Ok(forwarded) => forwarded,
             Err(error) => return Ok((refused(error), 0)),
         };
         let workspace = self.workspace.as_ref().expect("it has been renewed");
-        let (key, schema) = (forwarded.key, workspace.tables.clone());
-        if let Some(key) = &key
+        let (key, secret, schema) = (forwarded.key, forwarded.secret, workspace.tables.clone());
+        let key = key.as_ref().map(|key| (key, secret.as_ref()));
+        if let Some(key) = key
             && let Some(earlier) = self.outcomes.find(&workspace.conn, schema.catalog(), key)?
         {
-            return Ok((earlier.unwrap_or_else(refused), 0));
+            return Ok((earlier, 0));
         }
         let caller = self.caller(&forwarded.sender);
         let request = forwarded.into_request(caller.clone(), &schema).map_err(Error::Client);
         let (outcome, row_count) = match request.and_then(|it| self.attempt(&it)) {
-            Ok(Local { results, rows, row_count, .. }) => {
-                *bytes += rows.len();
+            Ok(local) => {
+                *bytes += size_of_changes(&local);
+                let Local { results, rows, row_count, .. } = local;
                 self.pending.back_mut().expect("one is open").effects.extend(rows::decode(&rows)?);
                 let txn = (row_count > 0).then_some(txn);
                 if txn.is_some() && !self.writers.contains(caller.name()) {
                     self.writers.insert(caller.name().into());
                 }
                 (Outcome { txn, results: Ok(Json(results)) }, row_count)
+            }
+            Err(Error::Client(error)) if error.code == Code::NotReady && refused::is_any() => {
+                let error = "nothing was written: the leader refuses a table, because its rows \
+                             differ from its peers'. It hands over to any voter whose rows are sound";
+                (refused(ApiError::new(Code::NotReady, error)), 0)
             }
             Err(Error::Client(error)) if error.code != Code::Timeout => (refused(error), 0),
             Err(Error::Client(_) | Error::Slow) => {
@@ -242,7 +278,7 @@ impl Sequencer {
             }
             Err(error) => return Err(error),
         };
-        if let Some(key) = &key {
+        if let Some(key) = key {
             *bytes += self.outcomes.save(key, &outcome, txn.version)?;
         }
         Ok((outcome, row_count))
@@ -256,10 +292,11 @@ impl Sequencer {
         let tables = (&it.conn, &*it.tables);
         let runner =
             Runner::new(&mut it.sandbox, tables, &it.capture, &self.limits, None, None, None);
-        let results = runner.and_then(|mut runner| runner.request(request));
+        let results = runner.and_then(|mut runner| without_own_view(|| runner.request(request)));
         let captured = it.capture.finish();
         let local = results.and_then(|results| Ok(Local { results, ..captured? }));
         let local = local.and_then(|local| refuse_leased_rows(it, &local).map(|()| local));
+        let local = local.and_then(|local| check_size(&local).map(|()| local));
         if it.conn.is_autocommit() {
             // An interrupt or `OR ROLLBACK` has taken the whole bundle with it.
             assert!(local.is_err(), "a client cannot end the transaction");
@@ -276,6 +313,7 @@ impl Sequencer {
 
     /// Moves to the latest commit.
     fn renew(&mut self, live: &dyn Live, stamp: HlcTimestamp) -> Result<()> {
+        self.refusals = refused::changes();
         let tables = std::mem::take(&mut self.tables);
         // A workspace that the writer does not give back is closed, and so must have no statements.
         let is_reused = live.place().0 == self.schema_number && self.workspace.is_some();
@@ -330,8 +368,12 @@ impl Sequencer {
         !writes.iter().all(|it| self.seen().satisfies(*it))
     }
 
+    fn has_tables(&self) -> bool {
+        self.workspace().tables.routing().has_any()
+    }
+
     fn is_needless(&self) -> bool {
-        !self.workspace().tables.routing().has_any()
+        !self.has_tables() && !self.outcomes.may_have_values()
     }
 
     fn workspace(&self) -> &Workspace {
@@ -354,6 +396,30 @@ fn refuse_leased_rows(workspace: &Workspace, local: &Local) -> Result<()> {
         return Err(Error::client(Code::Forbidden, error));
     }
     Ok(())
+}
+
+fn size_of_changes(local: &Local) -> usize {
+    local.rows.len() + KNEW_BYTES * local.row_count as usize
+}
+
+/// The other limits count values, and JSON makes some text six times longer.
+fn check_size(local: &Local) -> Result<()> {
+    if size_of_changes(local) + encoded(&Json(&local.results))?.len() <= TRANSACTION_BYTES {
+        return Ok(());
+    }
+    let error = format!(
+        "the changes of a write to a linearizable table, and its results as JSON, may together \
+         take {} MiB: split it up, or return less",
+        TRANSACTION_BYTES >> 20
+    );
+    Err(Error::client(Code::TooLarge, error))
+}
+
+/// A leader that cannot tell it goes by its bundle's stamp.
+fn time_of_day(stamp: HlcTimestamp) -> Micros {
+    let time = Some(clock::time()).filter(|it| clock::is_known(*it));
+    time.and_then(|it| it.duration_since(UNIX_EPOCH).ok())
+        .map_or(stamp.time, |it| it.as_micros() as Micros)
 }
 
 fn encoded(value: &impl serde::Serialize) -> Result<Vec<u8>> {

@@ -1,0 +1,171 @@
+//! Retries that take another way than their first try did, or that come after their way's own memory has ended.
+
+use std::fs;
+use std::process::Command;
+
+use meshrow_client::new_key;
+use serde_json::json;
+
+use super::{ADD, key_ahead_by};
+use crate::harness::{BINARY, Http, Reply, TestFleet, eventually};
+use crate::joining::{dir, mark_of, secret, take_image};
+use crate::linearizable::{BUMP, decided, fleet};
+use crate::process::{Process, meshrow};
+
+const LINEARIZABLE: &str = "WITH (consistency = 'linearizable')";
+const DEPOSIT: &str = "UPDATE accounts SET balance = balance + 1";
+
+/// Puts a table of that kind in the place of `accounts`, as the manual says.
+fn replace_accounts(node: &Http, kind: &str) {
+    node.migrate(&format!("CREATE TABLE next (id INT PRIMARY KEY, balance INT) {kind}")).ok();
+    decided(node, &new_key(), "INSERT INTO next SELECT * FROM accounts").ok();
+    node.migrate("DROP TABLE accounts; ALTER TABLE next RENAME TO accounts").ok();
+}
+
+fn with_accounts(node: &Http) {
+    node.migrate("CREATE TABLE accounts (id INT PRIMARY KEY, balance INT)").ok();
+    node.write("INSERT INTO accounts VALUES (1, 0)").ok();
+}
+
+fn migrate_keyed(node: &Http, key: &str, ddl: &str) -> Reply {
+    let request = node.agent.post(format!("{}/v1/migrations", node.url));
+    Reply::of(request.header("Idempotency-Key", key).send(json!([ddl]).to_string()))
+}
+
+#[test]
+fn no_key_runs_again_whichever_kinds_its_table_has_had_since() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, mut keys) = (fleet.n(0), Vec::new());
+    with_accounts(&node);
+    for (round, kind) in ["", LINEARIZABLE, "", LINEARIZABLE, LINEARIZABLE, ""].iter().enumerate() {
+        replace_accounts(&node, kind);
+        for key in [new_key(), format!("bare-{round}")] {
+            decided(&node, &key, DEPOSIT).ok();
+            keys.push(key);
+        }
+        for key in &keys {
+            let reply = decided(&node, key, DEPOSIT);
+            assert!(
+                reply.status == 200 || reply.body.contains("committed already"),
+                "{}",
+                reply.body
+            );
+        }
+        assert_eq!(node.rows("SELECT balance FROM accounts"), json!([[keys.len()]]), "{round}");
+    }
+}
+
+#[test]
+fn a_key_that_has_taken_one_way_is_refused_on_the_other_two() {
+    let fleet = fleet(1);
+    let node = fleet.n(0);
+    let send = |way, key: &str| match way {
+        0 => decided(&node, key, ADD),
+        1 => decided(&node, key, BUMP),
+        _ => migrate_keyed(&node, key, "CREATE TABLE IF NOT EXISTS other (id INT PRIMARY KEY)"),
+    };
+    for first in 0..3 {
+        let key = new_key();
+        send(first, &key).ok();
+        for way in (0..3).filter(|it| *it != first) {
+            send(way, &key).refused(409, "conflict", "committed already");
+        }
+        send(first, &key).ok();
+        send(first, &key_ahead_by(3_600_000)).refused(409, "conflict", "ahead of this node");
+    }
+}
+
+#[test]
+fn a_new_disk_runs_no_key_again_whose_table_has_become_linearizable() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, key) = (fleet.n(2), new_key());
+    with_accounts(&node);
+    node.write_keyed(&key, "strict=true&timeout=90", DEPOSIT).ok();
+    replace_accounts(&node, LINEARIZABLE);
+    let claim = new_key();
+    decided(&node, &claim, DEPOSIT).ok();
+    fleet.wipe("n2").unwrap();
+    node.await_health();
+    decided(&node, &key, DEPOSIT).refused(409, "conflict", "cannot tell");
+    decided(&node, &claim, DEPOSIT).ok();
+    assert_eq!(node.rows("SELECT balance FROM accounts"), json!([[2]]));
+}
+
+#[test]
+fn a_schema_change_does_not_run_again_once_the_fleet_state_has_dropped_its_key() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, keys) = (fleet.n(0), [new_key(), "bare".into()]);
+    let reset = "DROP TABLE items; CREATE TABLE items (id INT PRIMARY KEY, value)";
+    keys.iter().for_each(|key| _ = migrate_keyed(&node, key, reset).ok());
+    node.write(ADD).ok();
+    for at in 0..meshrow_core::fleet_state::MIGRATION_KEYS {
+        migrate_keyed(&node, &at.to_string(), "DROP TABLE IF EXISTS other").ok();
+    }
+    for _ in 0..2 {
+        for key in &keys {
+            migrate_keyed(&node, key, reset).refused(409, "conflict", "committed already");
+        }
+        fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
+    }
+    assert_eq!(node.count(), 1);
+}
+
+#[test]
+fn a_new_fleet_knows_no_outcome_of_the_old_one() {
+    let fleet = fleet(1);
+    let (ran, unsent) = (new_key(), new_key());
+    ["deploy", &ran].iter().for_each(|key| _ = decided(&fleet.n(0), key, BUMP).ok());
+    fleet.stop("n0").unwrap();
+    let (home, secret) = (dir(&fleet, "n0"), secret(&fleet));
+    assert!(meshrow("init", &home, &["--from-existing", &secret]).status().unwrap().success());
+    let founder = Process::start(&home, &[&secret]);
+    founder.http.await_health();
+    assert_eq!(decided(&founder.http, "deploy", BUMP).ok()["results"][0]["rows"], json!([[3]]));
+    for key in [ran, unsent] {
+        decided(&founder.http, &key, BUMP).refused(409, "conflict", "older than its memory");
+    }
+}
+
+#[test]
+fn a_key_that_went_with_the_disk_does_not_run_again_on_an_old_image() {
+    for nodes in [1, 3] {
+        let fleet = TestFleet::up(nodes, 1);
+        let (node, home, image) = (fleet.n(0), dir(&fleet, "n0"), fleet.dir().join("image"));
+        let (mark, peers) = (mark_of(&node), "n1,n2");
+        take_image(&fleet, "n0", &image);
+        if nodes > 1 {
+            fleet.kill(peers).unwrap();
+        }
+        let key = new_key();
+        node.write_keyed(&key, "", ADD).ok();
+        fleet.kill("n0").unwrap();
+        fs::remove_file(mark).and_then(|()| fs::remove_dir_all(&home)).unwrap();
+        fs::rename(&image, &home).unwrap();
+        fleet.start(if nodes > 1 { "n0,n1,n2" } else { "n0" }).unwrap();
+        super::write_once_judged(&node, "once the doubt has ended", "", ADD).ok();
+        node.write_keyed(&key, "", ADD).refused(409, "conflict", "before its machine booted");
+        node.write_keyed(&new_key(), "", ADD).ok();
+    }
+}
+
+#[test]
+fn no_query_or_backup_shows_the_rows_that_a_claim_returned() {
+    let fleet = fleet(1);
+    let (node, key, backup) = (fleet.n(0), new_key(), fleet.dir().join("backup.db"));
+    let update = "INSERT INTO hosts (name, app) VALUES ('a', '') RETURNING 'pass' || 'word'";
+    for _ in 0..2 {
+        assert_eq!(decided(&node, &key, update).ok()["results"][0]["rows"], json!([["password"]]));
+    }
+    let found =
+        "SELECT count(*) FROM meshrow_outcomes WHERE instr(outcome, CAST('password' AS BLOB))";
+    assert_eq!(node.rows(found), json!([[0]]));
+    let saved = Command::new(BINARY).args(["backup", "--url", &node.url]).arg(&backup).output();
+    assert!(saved.unwrap().status.success());
+    assert!(!fs::read(backup).unwrap().windows(8).any(|it| it == b"password"));
+
+    let size = || node.rows("SELECT sum(length(outcome)) FROM meshrow_outcomes")[0][0].as_u64();
+    let whole = size();
+    fleet.skew("n0", 601_000).unwrap();
+    eventually("they are erased", || size() < whole);
+    decided(&node, &key, update).refused(409, "conflict", "committed already");
+}

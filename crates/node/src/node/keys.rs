@@ -1,0 +1,145 @@
+//! The judge of idempotency keys.
+//!
+//! A key is saved together with its write, so there are three memories of keys, one for each way that a write can take.
+//! Each answers a repeat that comes its way. But a retry may take another way than the first try did, as after a table
+//! was replaced. So before a write runs, this asks the other two.
+
+use std::time::{Duration, Instant};
+
+use meshrow_api::{ApiError, Code, KEY_NOT_RUN};
+use meshrow_core::fleet_state::{FleetState, Unjudged};
+use meshrow_core::ids::Micros;
+use meshrow_core::timeline::AGREEMENT;
+use meshrow_disk::{Recalled, check_key_form, key_refusal, tag_of_key, time_of_key};
+use meshrow_schema::OUTCOMES;
+use meshrow_store::{Claimed, claimed};
+
+use super::Node;
+
+/// How long a key may wait for its time to come, or for a peer to confirm the time.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The way that a write takes, and so the memory that has its key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Way {
+    /// To this node's writer, and its replies.
+    Plain,
+    /// To the leader, and `meshrow_outcomes`.
+    Claim,
+    /// To the voters, and the fleet state.
+    Migration,
+}
+
+/// What one memory says of a key. Each but the last comes with what the client is told.
+enum Trace {
+    Used(ApiError),
+    Perhaps(ApiError),
+    Never,
+}
+
+impl Node {
+    /// Fails unless the key cannot have run in another way, or this way's own memory will answer it.
+    pub(super) async fn judge_key(
+        &self,
+        key: &str,
+        way: Way,
+        timeout: Option<Duration>,
+    ) -> Result<(), ApiError> {
+        check_key_form(key)?;
+        let made = time_of_key(key);
+        if let Some(made) = made {
+            self.await_time(made).await;
+        }
+        // A key moves only from the fleet state to the replies, so in this order none is missed.
+        for other in [Way::Migration, Way::Plain, Way::Claim].into_iter().filter(|it| *it != way) {
+            let (Trace::Used(refusal) | Trace::Perhaps(refusal)) =
+                self.trace((key, made), other, way).await?
+            else {
+                continue;
+            };
+            if way == Way::Claim {
+                // The first try may have gone through another node.
+                Box::pin(self.await_claims(timeout)).await?;
+            }
+            let is_repeat = matches!(self.trace((key, made), way, way).await?, Trace::Used(_));
+            return if is_repeat { Ok(()) } else { Err(refusal) };
+        }
+        Ok(())
+    }
+
+    /// A key never runs before the time that it carries, so one from a clock that is a little fast waits.
+    async fn await_time(&self, made: Micros) {
+        let mut began = None;
+        while let Some(wait) = self.0.disk.wait_for_key(made)
+            && began.get_or_insert_with(Instant::now).elapsed() < PATIENCE
+        {
+            tokio::time::sleep(wait).await;
+        }
+    }
+
+    /// Asks one `memory` about the key of a write that takes this `way`.
+    async fn trace(
+        &self,
+        (key, made): (&str, Option<Micros>),
+        memory: Way,
+        way: Way,
+    ) -> Result<Trace, ApiError> {
+        let conflict = |what: &str| {
+            ApiError::new(
+                Code::Conflict,
+                format!("the write with the Idempotency-Key {key:?} {what}"),
+            )
+        };
+        let committed = |kind: &str| {
+            Trace::Used(conflict(&format!(
+                "has been committed already, as {kind}. Use a new key for each write"
+            )))
+        };
+        let disk = &self.0.disk;
+        Ok(match memory {
+            Way::Migration => {
+                match disk.with_fleet_state(|it| it.migration_by_key(tag_of_key(key))) {
+                    Some(_) => committed("a schema change"),
+                    None => Trace::Never,
+                }
+            }
+            Way::Plain => match self.readers()?.with(|file| Ok(disk.recall_key(file, key)))?? {
+                Recalled::Used => committed("a plain write or an old schema change"),
+                Recalled::Perhaps(why)
+                    if disk.with_fleet_state(|it| matters(why, made, way, it)) =>
+                {
+                    Trace::Perhaps(key_refusal(key, why))
+                }
+                _ => Trace::Never,
+            },
+            Way::Claim => {
+                let schema = self.latest_schema().await?;
+                if schema.catalog().table(OUTCOMES).is_none() {
+                    return Ok(Trace::Never);
+                }
+                match self.readers()?.with(|file| claimed(file, schema.catalog(), key, made))? {
+                    Claimed::Committed => committed("a write to a linearizable table"),
+                    Claimed::Refused => Trace::Used(conflict(
+                        "was refused as a write to a linearizable table. Use a new key for each attempt",
+                    )),
+                    Claimed::Perhaps => Trace::Perhaps(conflict(&format!(
+                        "{KEY_NOT_RUN}, since that key is older than all that {OUTCOMES} remembers"
+                    ))),
+                    Claimed::Never => Trace::Never,
+                }
+            }
+        })
+    }
+}
+
+/// Whether a gap in the node's replies may hide an earlier try of a write that now takes this `way`.
+fn matters(why: Unjudged, made: Option<Micros>, way: Way, fleet_state: &FleetState) -> bool {
+    match made {
+        // Only a schema change makes the same statements take another way.
+        Some(made) if why == Unjudged::Booted => {
+            made <= fleet_state.schema_stamp().time + AGREEMENT
+        }
+        Some(_) => true,
+        None => way == Way::Migration && fleet_state.next_key_to_go().is_some(),
+    }
+}

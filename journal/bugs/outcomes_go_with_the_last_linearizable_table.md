@@ -1,0 +1,11 @@
+# A key runs twice once the last linearizable table has been dropped
+
+**Found by** an independent test, run by a model.
+
+**How it shows.** A keyed transaction wrote a linearizable table and a plain one. The first was dropped and created again, and the retry added a second plain row.
+
+**Cause.** `meshrow_outcomes` went with the last such table, and a new, empty one passed for a complete memory.
+
+**Fix.** That table stays, and cannot be dropped. It does not keep a leader running.
+
+**Tests.** `retries::ways::no_key_runs_again_whichever_kinds_its_table_has_had_since`.

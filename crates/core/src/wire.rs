@@ -133,6 +133,12 @@ pub enum Message {
         to: MemberId,
         message: term::Message,
     },
+    /// The same, on its way through a third member. Since format 7.
+    RelayedTerm {
+        from: term::Run,
+        to: MemberId,
+        message: term::Message,
+    },
 }
 
 /// Some nodes that have passed other decrees than the sender, whose latest is `decree`.

@@ -135,7 +135,7 @@ pub struct Opened {
     pub fleet_state: FleetState,
     pub vote: Option<Vote>,
     /// For [`Engine::recall_bundles`](meshrow_core::engine::Engine::recall_bundles).
-    pub bundles: Vec<Arc<meshrow_core::term::Bundle>>,
+    pub bundles: meshrow_core::term::Kept,
     /// What was wrong with the directory, for the operator.
     pub warning: Option<String>,
     /// If present, the engine must postpone joining. Once it has caught up, the directory is opened

@@ -9,7 +9,7 @@ use crate::error::refuse;
 use crate::leases::LEASES;
 use crate::lexer::{Kind, closing, items, outermost, render, starts_with, tokenize};
 use crate::syntax::{TableSyntax, Tokens};
-use crate::{Change, Check, Column, Error, Table, quote};
+use crate::{Catalog, Change, Check, Column, Error, Table, quote};
 
 const LEASE: &str = "meshrow_lease";
 const EXPIRES: &str = "meshrow_expires";
@@ -48,6 +48,12 @@ impl Change {
             let tokens = tokenize(sql);
             has_mark(&tokens) || tokens.get(2).is_some_and(|it| it.is(LEASES))
         })
+    }
+
+    /// Whether it makes a linearizable table, or alters or drops one of those in the `catalog` before it.
+    pub fn concerns_claims(&self, catalog: &Catalog) -> bool {
+        self.altered_tables().filter_map(|it| catalog.table(it)).any(Table::is_linearizable)
+            || self.statements().any(|sql| says_linearizable(&tokenize(sql)))
     }
 }
 

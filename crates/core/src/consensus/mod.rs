@@ -207,6 +207,11 @@ impl Consensus {
         self.voter.has_all_votes()
     }
 
+    /// The decree that this node has accepted, if it has yet to apply any of that number.
+    pub fn accepted(&self, fleet_state: &FleetState) -> Option<&Decree> {
+        self.voter.vote.accepted().filter(|_| self.voter.vote.slot > fleet_state.decree_number())
+    }
+
     /// Whether this node has accepted a decree that can change the voters, and has yet to apply it.
     pub fn may_change_voters(&self, fleet_state: &FleetState) -> bool {
         let vote = &self.voter.vote;

@@ -1,9 +1,8 @@
 //! What the host may ask of the engine at any time, besides giving it events.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use crate::bundle::Bundle;
+use crate::consensus::Condition;
 use crate::engine::acks::reach::duty;
 use crate::engine::terms::Terms;
 use crate::engine::{Arrears, Engine, Goal, HandedOver, Holdup, Now, State, Status, report_period};
@@ -12,6 +11,7 @@ use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, TxnId};
 use crate::lease::Outlook;
 use crate::overlay::{Clocks, Peer};
 use crate::replica::trust::DiskTrust;
+use crate::term::Kept;
 use crate::timeline::Doubt;
 use crate::token::Token;
 use crate::writer::Backlog;
@@ -49,6 +49,7 @@ impl Engine {
             holding_back: self.node.durable.holding_back(3 * report_period(&self.node.durable)),
             replaced: self.maintenance.graces(self.timers.chores_at).collect(),
             missing_voters: self.missing_voters(),
+            awaited_acceptors: self.terms.awaited(&self.node),
             doubted_voters: self.freshness.doubted_voters(&self.node),
             overloaded_links: self.anti_entropy.fetchers.overloaded(self.timers.chores_at),
             relay: self.node.overlay.relay(),
@@ -185,8 +186,8 @@ impl Engine {
     }
 
     /// Gives a new engine the bundles that earlier ones had [saved](crate::term::Task::Save), before any event.
-    pub fn recall_bundles(&mut self, saved: Vec<Arc<Bundle>>) {
-        self.terms = Terms::new(&self.node, saved);
+    pub fn recall_bundles(&mut self, kept: Kept) {
+        self.terms = Terms::new(&self.node, kept);
     }
 
     /// Takes an operator's word that the machine's clock is right.
@@ -270,6 +271,11 @@ impl Engine {
     /// Gives up on a proposal at `deadline`, unless the voters may already have accepted it.
     pub fn offer_by(&mut self, request: u64, deadline: Micros) {
         self.consensus.offer_by(request, deadline);
+    }
+
+    /// Refuses a proposal as stale, unless the decrees before it leave `condition` true.
+    pub fn set_condition(&mut self, request: u64, condition: Condition) {
+        self.consensus.set_condition(request, condition);
     }
 
     /// Lets a proposal run past its timeout while voters are still saving votes, for up to a minute.

@@ -214,8 +214,13 @@ impl Engine {
             ),
             Message::Term { from: origin, to, message } => {
                 if to == self.node.member && !self.fork.is_on_other_side((from, member)) {
-                    let input = term::Input::Message(term::Run { member, origin }, message);
-                    self.terms.take(&mut self.node, steady, input);
+                    let from = term::Run { member, origin };
+                    self.terms.on_message(&mut self.node, steady, from, message);
+                }
+            }
+            Message::RelayedTerm { from: run, to, message } => {
+                if !self.fork.is_on_other_side((from, member)) {
+                    self.terms.on_relayed(&mut self.node, steady, member, (run, to), message);
                 }
             }
             Message::Host(channel, payload) => {

@@ -328,6 +328,8 @@ pub struct Status {
     pub replaced: Vec<(MemberId, Micros)>,
     /// The voters that are down, if too few have been up to pass a decree for some time.
     pub missing_voters: Vec<MemberId>,
+    /// The acceptors without whose word the term of the linearizable tables has long been unable to end.
+    pub awaited_acceptors: Vec<MemberId>,
     /// The former voters that keep this node stale after force, until each answers or is retired.
     pub doubted_voters: Vec<MemberId>,
     /// The regions whose links into this one cannot carry their writes.

@@ -94,6 +94,7 @@ impl Engine {
     }
 
     fn carry_out_consensus(&mut self, now: Micros) {
+        self.terms.note_vote(&self.node, self.consensus.accepted(&self.node.durable));
         while let Some(output) = self.consensus.poll() {
             match output {
                 consensus::Output::Send(to, lane, message) => self.voter_links.send(

@@ -1,17 +1,16 @@
 //! Runs the [protocol of linearizable tables](crate::term) on the node's fleet state.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use crate::control::{Control, Decree};
 use crate::engine::Action;
 use crate::engine::node::Node;
+use crate::engine::term_relay::Relay;
 use crate::ids::{HlcTimestamp, MILLI, MemberId, Micros, OriginId, SECOND};
 use crate::term::{
-    Answer, Bundle, Ground, Handover, Input, Message, Output, Participant, Run, Task, Term,
+    Answer, Ground, Handover, Input, Kept, Message, Output, Participant, Run, Task, Term,
 };
 use crate::txn::Txn;
-use crate::wire;
 use crate::writer::LARGE_BYTES;
 
 /// After a message about claims, the node reads its frames at once for this long.
@@ -19,6 +18,9 @@ const ALERT: Micros = 200 * MILLI;
 
 pub struct Terms {
     participant: Participant,
+    relay: Relay,
+    /// Whether this node has accepted a decree that would seat other voters than the term's.
+    votes_to_unseat: bool,
     wake_at: Option<Micros>,
     alert_until: Micros,
     surveys_at: Micros,
@@ -35,9 +37,11 @@ pub struct Terms {
 }
 
 impl Terms {
-    pub fn new(node: &Node, saved: Vec<Arc<Bundle>>) -> Self {
+    pub fn new(node: &Node, kept: Kept) -> Self {
         Self {
-            participant: Participant::new(run_of(node), saved),
+            participant: Participant::new(run_of(node), kept),
+            relay: Relay::default(),
+            votes_to_unseat: false,
             wake_at: node.durable.term().map(|_| 0),
             alert_until: 0,
             surveys_at: 0,
@@ -66,9 +70,39 @@ impl Terms {
         self.participant.withdraw(ticket)
     }
 
+    pub fn awaited(&self, node: &Node) -> Vec<MemberId> {
+        let awaited = self.participant.awaited().iter().copied();
+        awaited.filter(|it| node.durable.member(*it).is_some()).collect()
+    }
+
+    /// Call it with the node's pending vote, before any peer can hear of that.
+    pub fn note_vote(&mut self, Node { durable, .. }: &Node, accepted: Option<&Decree>) {
+        self.votes_to_unseat =
+            accepted.is_some_and(|it| durable.would_unseat_term(&durable.voters_after(it)));
+    }
+
+    pub fn on_message(&mut self, node: &mut Node, now: Micros, from: Run, message: Message) {
+        self.relay.on_direct(from.member, &message);
+        self.take(node, now, Input::Message(from, message));
+    }
+
+    /// `way` has sent it on behalf of a run, to this member or for another.
+    pub fn on_relayed(
+        &mut self,
+        node: &mut Node,
+        now: Micros,
+        way: MemberId,
+        (from, to): (Run, MemberId),
+        message: Message,
+    ) {
+        if let Some(message) = self.relay.on_relayed(node, now, way, (from, to), message) {
+            self.take(node, now, Input::Message(from, message));
+        }
+    }
+
     pub fn take(&mut self, node: &mut Node, now: Micros, mut input: Input) {
         match &mut input {
-            Input::Submit(ticket, _) if !node.has_voice() => {
+            Input::Submit(ticket, _) | Input::Halt(ticket, _) if !node.has_voice() => {
                 return node.out.act(Action::Term(Task::Answer(*ticket, Answer::NoMajority)));
             }
             Input::Message(..) if !node.has_voice() => return,
@@ -86,7 +120,7 @@ impl Terms {
             }
             _ => {}
         }
-        let outputs = self.participant.take(now, &View { node, now }, input);
+        let outputs = self.participant.take(now, &self.view(node, now), input);
         self.carry_out(node, now, outputs);
         self.wake_at = Some(now);
     }
@@ -96,7 +130,7 @@ impl Terms {
             self.surveys_at = now + SECOND;
             self.take(node, now, Input::Survey);
         }
-        let outputs = self.participant.poll(now, &View { node, now });
+        let outputs = self.participant.poll(now, &self.view(node, now));
         self.wake_at = self.participant.wake_at(now);
         self.carry_out(node, now, outputs);
     }
@@ -156,24 +190,25 @@ impl Terms {
         self.is_proposing = false;
     }
 
+    fn view<'a>(&self, node: &'a Node, now: Micros) -> View<'a> {
+        View { node, now, votes_to_unseat: self.votes_to_unseat }
+    }
+
     fn carry_out(&mut self, node: &mut Node, now: Micros, outputs: Vec<Output>) {
         let mut outputs = VecDeque::from(outputs);
         while let Some(output) = outputs.pop_front() {
             match output {
                 // To its peers, a run that has no voice has crashed.
-                Output::Send(..) | Output::Propose(_) if !node.has_voice() => {}
-                Output::Send(to, message) if to == node.member => {
-                    let input = Input::Message(run_of(node), message);
-                    outputs.extend(self.participant.take(now, &View { node, now }, input));
+                Output::SendAs(..) | Output::Propose(_) if !node.has_voice() => {}
+                Output::Send(to, message) => {
+                    outputs.push_front(Output::SendAs(run_of(node), to, message))
+                }
+                Output::SendAs(from, to, message) if to == node.member => {
+                    let input = Input::Message(from, message);
+                    outputs.extend(self.participant.take(now, &self.view(node, now), input));
                     self.wake_at = Some(now);
                 }
-                Output::Send(to, message) => {
-                    if let Some(address) = node.durable.member(to).map(|it| it.member_info.address)
-                    {
-                        let from = node.origin;
-                        node.out.send(address, wire::Message::Term { from, to, message });
-                    }
-                }
+                Output::SendAs(from, to, message) => self.relay.send(node, now, from, to, message),
                 Output::Publish(bundle) => self.committed.push(Txn::of_bundle(&bundle)),
                 Output::Learn(bundle) => self.learnt.push(Txn::of_bundle(&bundle)),
                 Output::Propose(_) if self.is_proposing => {}
@@ -202,6 +237,7 @@ fn last_write(node: &Node) -> Option<HlcTimestamp> {
 struct View<'a> {
     node: &'a Node,
     now: Micros,
+    votes_to_unseat: bool,
 }
 
 impl View<'_> {
@@ -222,6 +258,18 @@ impl Ground for View<'_> {
 
     fn is_broken(&self) -> bool {
         self.node.durable.is_term_broken()
+    }
+
+    fn is_forced(&self) -> bool {
+        self.node.durable.may_term_be_forced()
+    }
+
+    fn is_unseating(&self) -> bool {
+        self.votes_to_unseat || self.node.durable.would_unseat_term(self.node.durable.voters())
+    }
+
+    fn schema(&self) -> (u64, HlcTimestamp) {
+        (self.node.durable.schema_number(), self.node.durable.schema_stamp())
     }
 
     fn end_of(&self, term: OriginId) -> Option<u64> {

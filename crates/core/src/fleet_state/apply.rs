@@ -125,6 +125,7 @@ impl FleetState {
         assert_eq!(number, self.decree_number() + 1, "decrees leave no gaps");
         let (digest, point) = (decree.digest_after(self.latest_digest()), self.prune_point());
         let voters = self.voters_after(decree);
+        self.follow_acceptors(decree);
         let decreed = &mut self.decreed;
         (decreed.number, decreed.stamp) = (number, stamp);
         if decreed.digests.len() == DIGESTS {

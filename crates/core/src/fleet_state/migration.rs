@@ -1,6 +1,6 @@
 //! What a [`Migration`] decree does to the fleet state.
 
-use super::{End, FleetState};
+use super::{End, FleetState, TERMS};
 use crate::control::{Decree, Migration, MigrationKey, Report};
 use crate::ids::{HlcTimestamp, MemberId, Micros};
 
@@ -25,6 +25,20 @@ impl FleetState {
         let start = self.members.get(&member).and_then(|it| it.started);
         let start = start.filter(|start| others.iter().any(|write| write.time < start.time));
         if own.is_empty() { start.into_iter().collect() } else { own }
+    }
+
+    /// The same for the claims that this node holds, which are no member's writes. Its own are among them.
+    pub fn frontier_of_claims(&self) -> Vec<HlcTimestamp> {
+        let mut writes = self.frontier();
+        writes.retain(|write| self.origins.get(&write.origin).is_some_and(|it| it.member == TERMS));
+        writes
+    }
+
+    /// The condition for a migration that has [halted](crate::term::Halt) the leader: no other leads since.
+    pub fn is_halted_for(&self, decree: &Decree) -> bool {
+        let rows = decree.schema_change().and_then(|(_, rows)| rows);
+        let follows = |term| rows.iter().flat_map(|it| &it.deps).any(|dep| dep.origin == term);
+        self.term().is_none_or(|term| follows(term.id))
     }
 
     pub(super) fn allows_migration(&self, migration: &Migration) -> bool {

@@ -36,7 +36,9 @@ impl FleetState {
 
     /// The same without that word. A disk that has moved may be a clone, whose original is cut off.
     pub fn can_spare_unasked(&self, member: MemberId) -> bool {
-        !self.is_left_by_move(member) && self.holds_no_last_copy(member, |_| false)
+        !self.is_left_by_move(member)
+            && self.holds_no_last_copy(member, |_| false)
+            && !self.may_hold_last_bundle(member)
     }
 
     /// Whether the fleet can retire a suspended member on no other ground than its silence.
@@ -46,6 +48,7 @@ impl FleetState {
             && self.keeps_most_without(&[])
             && self.is_outlived_by_all(member)
             && !self.needs_word_on(member)
+            && !self.may_hold_last_bundle(member)
     }
 
     /// Whether only an operator's word that its disk is lost can let a silent member go.

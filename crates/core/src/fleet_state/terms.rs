@@ -83,6 +83,36 @@ impl FleetState {
         self.terms().is_broken
     }
 
+    /// False if the latest use of force is known to lie before the open term.
+    pub fn may_term_be_forced(&self) -> bool {
+        let (forced, id) = (self.decreed.forced.0, self.term().map(|it| it.id.0));
+        let mut since =
+            (forced + 1..=self.decree_number()).rev().map_while(|it| self.decree_digest(it));
+        forced > 0 && !since.any(|digest| Some(digest) == id)
+    }
+
+    /// Whether these are others than the open term's acceptors.
+    pub fn would_unseat_term(&self, voters: &[MemberId]) -> bool {
+        self.term().is_some_and(|Term { acceptors, .. }| {
+            acceptors.len() != voters.len()
+                || acceptors.iter().any(|it| !voters.contains(&it.member))
+        })
+    }
+
+    /// Whether a claim may be only on the disks of this acceptor and of others that have left.
+    pub(super) fn may_hold_last_bundle(&self, member: MemberId) -> bool {
+        let acceptors = self.term().map_or(&[][..], |it| &it.acceptors);
+        let gone = acceptors.iter().filter(|it| it.member == member || self.has_left(it.member));
+        !self.is_term_broken()
+            && acceptors.iter().any(|it| it.member == member)
+            && 2 * gone.count() > acceptors.len()
+    }
+
+    /// How far this node has applied a term that it knows. For one that has ended, that is the highest number.
+    pub fn slot_of(&self, term: OriginId) -> Option<u64> {
+        self.is_open_term(term).then(|| self.slot()).or(self.end_of_term(term).map(|_| u64::MAX))
+    }
+
     /// The last slot of one of the latest terms, if it has ended.
     pub fn end_of_term(&self, term: OriginId) -> Option<u64> {
         self.terms().ends.iter().rfind(|it| it.0 == term).map(|it| it.1)
@@ -172,11 +202,38 @@ impl FleetState {
             (Some(next).filter(|_| !acceptors.is_empty()), false, last);
     }
 
+    /// Call it before each decree. An acceptor's bundles are on its disk, so its place goes with that to another id.
+    pub(super) fn follow_acceptors(&mut self, decree: &Decree) {
+        let renamed: Vec<_> = match decree {
+            _ if !self.has_format_7() => return,
+            Decree::Move(batch) => batch.iter().map(|it| (it.from, it.member)).collect(),
+            Decree::Admit(batch) => (batch.iter())
+                .flat_map(|it| it.replaces.iter().map(|from| (*from, it.candidate.member)))
+                .filter(|(from, to)| self.takes_place_back(*to, *from))
+                .collect(),
+            _ => return,
+        };
+        let Some(Term { acceptors, .. }) = &mut self.decreed.since_6.terms.open else { return };
+        for (from, to) in renamed {
+            if acceptors.iter().all(|it| it.member != to) {
+                acceptors.iter_mut().filter(|it| it.member == from).for_each(|it| it.member = to);
+            }
+        }
+    }
+
     /// Call it after each decree.
     pub(super) fn review_term(&mut self) {
         let Some(Term { acceptors, .. }) = self.term() else { return };
         let gone = acceptors.iter().filter(|it| self.has_left(it.member)).count();
         let is_forced = self.decreed.forced.0 == self.decreed.number;
-        self.decreed.since_6.terms.is_broken |= is_forced || 2 * gone >= acceptors.len();
+        // Half of the acceptors meet every majority. And a disk that was replaced may yet return.
+        let is_lost = match self.has_format_7() {
+            true => {
+                2 * gone > acceptors.len()
+                    && !acceptors.iter().any(|it| self.is_replaced(it.member))
+            }
+            false => 2 * gone >= acceptors.len(),
+        };
+        self.decreed.since_6.terms.is_broken |= is_forced || is_lost;
     }
 }

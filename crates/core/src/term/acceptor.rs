@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::tally::Tally;
-use super::{Bundle, Context, Ground, Holding, Message, Output, Run, Task, Term, WINDOW_BYTES};
+use super::{
+    Bundle, Context, Ground, Holding, Kept, Message, Output, Run, Task, Term, WINDOW_BYTES,
+};
 use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
 
 /// So that one voter with a bad link cannot end a sound term, it obeys others only after this silence.
@@ -19,6 +21,8 @@ const SYNC_MEMORY: Micros = 20 * SECOND;
 pub(super) struct Acceptor {
     /// Accepted, by this run or an earlier one, and not yet applied.
     held: BTreeMap<(OriginId, u64), Arc<Bundle>>,
+    /// See [`Kept::runs`].
+    earlier_runs: Vec<OriginId>,
     /// These need not outlast the run, since no later one accepts in them.
     stopped: BTreeSet<OriginId>,
     current: Progress,
@@ -44,9 +48,9 @@ struct Progress {
 }
 
 impl Acceptor {
-    pub fn new(saved: Vec<Arc<Bundle>>) -> Self {
-        let held = saved.into_iter().map(|it| ((it.term(), it.slot), it)).collect();
-        Self { held, ..Self::default() }
+    pub fn new(Kept { bundles, runs }: Kept) -> Self {
+        let held = bundles.into_iter().map(|it| ((it.term(), it.slot), it)).collect();
+        Self { held, earlier_runs: runs, ..Self::default() }
     }
 
     /// Whether it waits for nothing that the node may commit.
@@ -129,8 +133,10 @@ impl Acceptor {
         }
         let mut top = self.top(cx.ground, term.id);
         self.current.early.retain(|slot, _| *slot > top);
-        // With its dependencies on most acceptors, a committed bundle can always be applied.
+        // With its dependencies on most acceptors, a committed bundle can always be applied. And once most have voted
+        // for other voters, none can be committed, however far its leader lags.
         while let Some(bundle) = self.current.early.get(&(top + 1))
+            && !cx.ground.is_unseating()
             && cx.ground.holds(&bundle.deps)
             && self.tail(term.id).map(|it| it.size()).sum::<usize>() < WINDOW_BYTES
         {
@@ -170,8 +176,15 @@ impl Acceptor {
         // Of a closed term it has kept nothing, so its answer would mislead.
         let obeys = !is_loyal && cx.ground.end_of(term).is_none();
         if obeys {
-            let holding = self.stop(cx.ground, term);
-            cx.send(from.member, Message::Stopped { term, holding });
+            let stopped = Message::Stopped { term, holding: self.stop(cx.ground, term) };
+            let named = cx.ground.term().filter(|it| it.id == term).and_then(|term| {
+                let is_earlier = |it: &&Run| self.earlier_runs.contains(&it.origin);
+                term.acceptors.iter().filter(is_earlier).find(|it| it.member == cx.me.member)
+            });
+            cx.out.push(match named {
+                Some(run) => Output::SendAs(*run, from.member, stopped),
+                None => Output::Send(from.member, stopped),
+            });
         }
         obeys
     }

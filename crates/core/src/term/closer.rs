@@ -6,7 +6,7 @@ use super::{
     Context, Ground, Handover, Holding, MAX_BUNDLE_BYTES, Message, Output, PATIENCE, RETRY, Run,
     SILENCE, Term, WINDOW_BYTES,
 };
-use crate::ids::{MILLI, Micros, OriginId, SECOND};
+use crate::ids::{MILLI, MemberId, Micros, OriginId, SECOND};
 
 /// Each voter leaves this long to the one that is ranked before it.
 const STAGGER: Micros = 300 * MILLI;
@@ -19,6 +19,11 @@ const SYNCS: (u64, u64) = (3, 4);
 /// A proposal gets this long before the next.
 const DECREE_TIME: Micros = SECOND;
 
+/// A voter whose decree would wait behind a large write leaves the others this long.
+const BURDEN: Micros = 3 * SECOND;
+/// After this silence, the operator is told who is missing.
+const STUCK: Micros = 5 * SECOND;
+
 /// It concerns the node's term.
 #[derive(Default)]
 pub(super) struct Closer {
@@ -28,6 +33,16 @@ pub(super) struct Closer {
     proposes_at: Micros,
     /// When it first obeyed another closer, if it had not begun itself.
     gave_way_at: Option<Micros>,
+    /// The acceptors without which it cannot close a term that is stuck.
+    pub awaited: Vec<MemberId>,
+}
+
+/// What decides how soon a node closes its term.
+pub(super) struct Turn {
+    /// Its place among the leader's heirs.
+    pub rank: Option<u64>,
+    /// Whether a decree that it published would wait behind a large write.
+    pub is_burdened: bool,
 }
 
 /// Why a leader closes its own term.
@@ -60,15 +75,19 @@ impl Closer {
         }
     }
 
-    /// A `better` run leads the next term in this one's place. `rank` is this node's among the leader's heirs.
+    /// A `better` run leads the next term in this one's place.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         term: &Term,
         wish: Option<Wish>,
         better: Option<Run>,
-        rank: Option<u64>,
+        Turn { rank, is_burdened }: Turn,
     ) {
+        // Once it has stopped the acceptors, it must go on.
+        let is_burdened = is_burdened && cx.now > self.asks_at + RETRY;
+        let wish = wish.filter(|_| !is_burdened);
+        self.awaited.clear();
         // An answer stays true, but its node may since have lost what this one would have to fetch.
         self.answers.retain(|_, (_, came)| cx.now < *came + PATIENCE);
         let has_waited = |turn| {
@@ -78,7 +97,7 @@ impl Closer {
                     .is_none_or(|at| cx.now > at + GIVE_WAY + SYNCS.1 * cx.slowness + turn)
         };
         let turn = || rank.unwrap_or_else(|| cx.ground.rank()) * (STAGGER + cx.slowness);
-        let is_silent = has_waited(0) && has_waited(turn());
+        let is_silent = has_waited(0) && has_waited(turn() + if is_burdened { BURDEN } else { 0 });
         if !(wish.is_some() || is_silent && cx.ground.voters().contains(&cx.me)) {
             return;
         }
@@ -94,6 +113,11 @@ impl Closer {
                     cx.send(member, Message::Stop { term: term.id });
                 }
             }
+        }
+        if cx.silence > STUCK && !cx.ground.is_broken() && self.handover(cx, term).is_none() {
+            let is_silent = |id: &MemberId| self.answers.keys().all(|it| it.member != *id);
+            self.awaited.extend(term.acceptors.iter().map(|it| it.member).filter(is_silent));
+            self.awaited.retain(|it| *it != cx.me.member);
         }
         if cx.now >= self.proposes_at {
             let mut handover =
@@ -121,28 +145,30 @@ impl Closer {
     /// A majority of the named runs shares one with each majority that has accepted a bundle, and
     /// lets no other form. Another run may have an older disk, so it counts only if every member has
     /// answered or is gone: then some holder of each such bundle has answered, with its disk whole.
+    /// That is not so if most are gone, and the term then waits for their disks or for an operator.
     fn handover(&self, cx: &Context, term: &Term) -> Option<Handover> {
         let is_usable = |it: &Holding| it.tail.iter().all(|it| cx.ground.holds(&it.deps));
         let usable = self.answers.iter().filter(|(_, (holding, _))| is_usable(holding));
         let (runs, holdings): (Vec<Run>, Vec<_>) = usable.map(|(run, it)| (*run, &it.0)).unzip();
-        let has_answered = |named: &&Run| {
-            cx.ground.is_gone(named.member) || runs.iter().any(|it| it.member == named.member)
-        };
+        let has_answered = |named: &&Run| runs.iter().any(|it| it.member == named.member);
         let named = term.acceptors.iter().filter(|it| runs.contains(it)).count();
-        let members = term.acceptors.iter().filter(has_answered).count();
-        (2 * named > term.acceptors.len() || members == term.acceptors.len()).then_some(())?;
+        let silent = Vec::from_iter(term.acceptors.iter().filter(|it| !has_answered(it)));
+        let may_be_left = 2 * silent.len() <= term.acceptors.len()
+            && silent.iter().all(|named| cx.ground.is_gone(named.member));
+        (2 * named > term.acceptors.len() || may_be_left).then_some(())?;
         keeping(&holdings, cx.me, cx.ground)
     }
 
-    /// The lost voters may have closed a broken term already, and told clients that its last bundles were dropped.
-    /// So only what some member has applied is kept, since every decree keeps that. It includes all that any
-    /// member's clients were told of.
+    /// Keeps all that any member has of a broken term, which includes all that its clients were told of.
+    /// After force, the lost voters may have closed the term already, and told clients that its last bundles were
+    /// dropped. So only what some member has applied is kept then, since every decree keeps that.
     fn census(&self, cx: &Context) -> Option<Handover> {
         let answers = self.answers.iter().filter(|(_, (holding, _))| holding.is_final);
         let answers = BTreeMap::from_iter(answers.map(|(run, it)| (run.member, &it.0)));
         cx.ground.members().iter().all(|it| answers.contains_key(it)).then_some(())?;
         let bare = |it: &Holding| Holding { tail: Vec::new(), ..*it };
-        let holdings = Vec::from_iter(answers.into_values().map(bare));
+        let kept = |it| if cx.ground.is_forced() { bare(it) } else { it.clone() };
+        let holdings = Vec::from_iter(answers.into_values().map(kept));
         keeping(&Vec::from_iter(&holdings), cx.me, cx.ground)
     }
 }

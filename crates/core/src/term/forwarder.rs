@@ -108,7 +108,10 @@ impl Forwarder {
                 self.silent = Some((term.id, cx.now + REVIVAL));
             }
             let awaited = self.unsent.iter().flat_map(|it| &self.attempts[it].awaited);
-            self.spread.poll(cx, term, awaited);
+            // An acceptor may have to close the term, and its decree would wait for those writes too.
+            let is_acceptor = term.acceptors.iter().any(|it| it.member == cx.me.member);
+            let burden = if is_acceptor { self.spread.burden(cx.me.origin) } else { Vec::new() };
+            self.spread.poll(cx, term, awaited.chain(&burden));
         }
         // What is never sent can be refused for certain.
         let term = term.filter(|it| self.silent_term(cx.now) != Some(it.id));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Remoteness;
+use super::{Halt, Remoteness};
 use crate::bundle::{Bundle, Handover, Run, Term};
 use crate::ids::{HlcTimestamp, MemberId, Micros, OriginId};
 
@@ -93,6 +93,19 @@ pub enum Message {
         to: OriginId,
         sent: Micros,
     },
+    /// Asks the leader to run nothing more on this schema, and to end its term if that still stands after this time.
+    /// Since format 7.
+    Halt {
+        term: OriginId,
+        schema: u64,
+        time: Micros,
+    },
+    /// No bundle after this slot runs a request on that schema. Since format 7.
+    Halted {
+        term: OriginId,
+        schema: u64,
+        slot: u64,
+    },
 }
 
 /// The state of a participant's node. All that it shows as applied must survive a power cut.
@@ -101,8 +114,14 @@ pub trait Ground {
     fn term(&self) -> Option<&Term>;
     /// The last slot of that which it has applied, or 0.
     fn applied(&self) -> u64;
-    /// Whether a decree since that term began was forced, or has left half of its acceptors gone.
+    /// Whether a decree since that term began was forced, or has left most of its acceptors retired.
     fn is_broken(&self) -> bool;
+    /// Whether it may have been broken by force.
+    fn is_forced(&self) -> bool;
+    /// Whether the node has accepted or applied a decree that seats other voters than that term's acceptors.
+    fn is_unseating(&self) -> bool;
+    /// The number of the node's schema, and the transaction that made it.
+    fn schema(&self) -> (u64, HlcTimestamp);
     /// The last slot of a term, if the node has applied the decree that closed it.
     /// If it forgets a term, requests that ran there get [`Answer::Unknown`].
     fn end_of(&self, term: OriginId) -> Option<u64>;
@@ -125,6 +144,8 @@ pub trait Ground {
 pub enum Input {
     /// A client's request, with a number of the host's choosing for its answer.
     Submit(u64, Request),
+    /// Its answer is empty. It is decided once the node has applied the last bundle on that schema.
+    Halt(u64, Halt),
     Message(Run, Message),
     /// Every [`Task::Save`] up to this bundle is synced.
     Saved {
@@ -159,6 +180,8 @@ pub struct Ran {
 pub enum Output {
     /// It may be for this member itself.
     Send(MemberId, Message),
+    /// The same, in the name of an earlier run of this member.
+    SendAs(Run, MemberId, Message),
     /// It is committed. Apply it, and spread it like any transaction.
     Publish(Arc<Bundle>),
     /// It is committed. Apply it, and leave the spreading to the leader.

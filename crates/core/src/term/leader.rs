@@ -27,6 +27,10 @@ pub(super) struct Leader {
     pub is_moving: bool,
     /// Whether the last bundle found no linearizable table.
     pub is_needless: bool,
+    /// It runs no request while its schema's number is at most this, and gives the term up at this time.
+    halt: Option<(u64, Micros)>,
+    /// The schema that ended a halt, until a bundle depends on it. A read must not be answered before it.
+    resumed_on: Option<HlcTimestamp>,
     desk: Desk,
     tidies_at: Micros,
     queue: Vec<Queued>,
@@ -62,6 +66,8 @@ impl Leader {
             is_declined: false,
             is_moving: false,
             is_needless: false,
+            halt: None,
+            resumed_on: None,
             desk: Desk::new(term.id),
             tidies_at: 0,
             queue: Vec::new(),
@@ -91,8 +97,20 @@ impl Leader {
         self.is_declined
             || self.is_moving
             || self.is_needless
+            || self.has_halted_in_vain(cx.now)
             || voters.len() != acceptors.len()
             || voters.iter().any(|it| !acceptors.contains(it))
+    }
+
+    /// Gives the last slot that may have run a request.
+    pub fn halt(&mut self, schema: u64, until: Micros) -> u64 {
+        self.halt = self.halt.max(Some((schema, until)));
+        self.slot + u64::from(self.running.is_some())
+    }
+
+    /// The change may yet pass, and only the end of the term rules that out.
+    fn has_halted_in_vain(&self, now: Micros) -> bool {
+        self.halt.is_some_and(|(_, until)| now >= until)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -141,8 +159,13 @@ impl Leader {
             self.desk.tidy(cx.now);
         }
         let has_room = self.pending.iter().map(|it| it.0.size()).sum::<usize>() < WINDOW_BYTES;
-        let (ground, is_free) = (cx.ground, self.running.is_none() && has_room);
-        let is_ready = |it: &Queued| ground.holds(&it.request.after);
+        let (ground, (schema, schema_stamp)) = (cx.ground, cx.ground.schema());
+        if self.halt.take_if(|it| it.0 < schema).is_some() {
+            self.resumed_on = Some(schema_stamp);
+        }
+        let is_free = self.running.is_none() && has_room && !self.has_halted_in_vain(cx.now);
+        let is_halted = self.halt.is_some();
+        let is_ready = |it: &Queued| !is_halted && ground.holds(&it.request.after);
         let rest = self.began.map_or(Micros::MAX, |began| cx.now - began);
         let is_alone = self.pending.is_empty();
         self.is_due = is_free && self.queue.iter().any(is_ready);
@@ -166,6 +189,7 @@ impl Leader {
         let mut batch = self.running.take().expect("the host was asked to run them");
         self.queue.splice(..0, batch.drain(results.len()..));
         (self.slot, self.time, self.is_needless) = (self.slot + 1, stamp.time, is_needless);
+        deps.extend(self.resumed_on.take_if(|it| it.time < stamp.time));
         for queued in &batch {
             deps.extend(&queued.request.after);
         }

@@ -2,7 +2,8 @@
 //!
 //! A decree begins a *term*. It names one run of each voter as the *acceptors*, and one of those as
 //! the *leader*. A restarted voter is another run, so it neither accepts nor leads in that term. A
-//! rolled-back disk is therefore only a crash, with no votes to recover.
+//! rolled-back disk is therefore only a crash, with no votes to recover. A run that has kept [custody]
+//! of the named one's bundles may still answer for it when the term is closed.
 //!
 //! 1. A client's node [forwards](forwarder) its request, once any large write before it has [spread].
 //! 2. The [leader] runs requests on a private copy, and puts their effects in a *bundle*. Bundles are
@@ -14,27 +15,33 @@
 //! A voter [closes](closer) a silent term. It stops the acceptors, and proposes the next term with
 //! the longest tail of bundles that they hold. A leader closes its own for one that is better [placed](placement).
 //!
+//! Other decrees are ordered with the bundles, as `docs/internals/terms.md` sets out. An acceptor that has voted for
+//! other voters takes no more, and the leader [halts](halt) before one of its tables is changed.
+//!
 //! No published bundle is lost while fewer than half of the acceptors have been wiped, rolled back,
-//! cloned or retired. Beyond that, or after force, the term is *broken*: it keeps what the surviving members have
-//! applied. Timers decide only how soon things happen.
+//! cloned or retired. Once most are retired, or after force, the term is *broken*: it keeps what the surviving members
+//! have. Timers decide only how soon things happen.
 
 mod acceptor;
 mod closer;
+mod custody;
 mod desk;
 mod forwarder;
+mod halt;
 mod io;
 mod leader;
 mod placement;
 mod spread;
 mod tally;
 
-use std::sync::Arc;
-
 use self::acceptor::Acceptor;
 pub use self::closer::keeping;
-use self::closer::{Closer, Wish};
+use self::closer::{Closer, Turn, Wish};
+pub use self::custody::{Custody, Kept};
 use self::desk::{Desk, NO_SLOT};
 use self::forwarder::Forwarder;
+pub use self::halt::Halt;
+use self::halt::Halter;
 pub use self::io::{Answer, Ground, Holding, Input, Message, Output, Ran, Request, Task};
 use self::leader::Leader;
 use self::placement::Placement;
@@ -66,6 +73,7 @@ pub struct Participant {
     /// When that term's leader last sent this node anything.
     contacted: Micros,
     forwarder: Forwarder,
+    halter: Halter,
     acceptor: Acceptor,
     leader: Option<Leader>,
     /// That of the last term which this run has led.
@@ -115,15 +123,15 @@ fn in_frames<T>(items: impl IntoIterator<Item = T>, size: impl Fn(&T) -> usize) 
 }
 
 impl Participant {
-    /// `saved` is what earlier runs were asked to [save](Task::Save).
-    pub fn new(me: Run, saved: Vec<Arc<Bundle>>) -> Self {
+    pub fn new(me: Run, kept: Kept) -> Self {
         Self {
             me,
             place: None,
             heard: 0,
             contacted: 0,
             forwarder: Forwarder::default(),
-            acceptor: Acceptor::new(saved),
+            halter: Halter::default(),
+            acceptor: Acceptor::new(kept),
             leader: None,
             former: None,
             closer: Closer::default(),
@@ -153,6 +161,7 @@ impl Participant {
         let mut cx = self.look(now, ground);
         match input {
             Input::Submit(ticket, request) => self.forwarder.submit(now, ticket, request),
+            Input::Halt(ticket, halt) => self.halter.ask(now, ticket, halt),
             Input::Message(from, message) => self.receive(&mut cx, from, message),
             Input::Saved { term, slot } => self.acceptor.on_saved(&cx, term, slot),
             Input::Ran(ran) => match self.leader_of(ran.stamp.origin) {
@@ -171,6 +180,7 @@ impl Participant {
     pub fn poll(&mut self, now: Micros, ground: &dyn Ground) -> Vec<Output> {
         let mut cx = self.look(now, ground);
         self.forwarder.poll(&mut cx);
+        self.halter.poll(&mut cx);
         if let Some(term) = ground.term() {
             self.acceptor.poll(&mut cx, term);
             let better = self.placement.better(&term.acceptors);
@@ -180,7 +190,9 @@ impl Participant {
                 leader.is_moving |= better.is_some();
                 leader.is_outdated(&cx).then_some(wish)
             });
-            self.closer.poll(&mut cx, term, wish, better, self.placement.rank(self.me.member));
+            let (rank, is_burdened) =
+                (self.placement.rank(self.me.member), self.forwarder.spread.is_pending());
+            self.closer.poll(&mut cx, term, wish, better, Turn { rank, is_burdened });
         } else if self.forwarder.has_unsent() {
             self.closer.open(&mut cx);
         }
@@ -196,8 +208,14 @@ impl Participant {
     /// Whether no client waits for anything that it does.
     pub fn is_idle(&self) -> bool {
         self.forwarder.is_idle()
+            && self.halter.is_idle()
             && self.acceptor.is_idle()
             && self.leader.as_ref().is_none_or(Leader::is_idle)
+    }
+
+    /// The acceptors for whose answers this node has long waited, to close its term.
+    pub fn awaited(&self) -> &[MemberId] {
+        &self.closer.awaited
     }
 
     /// Takes in what the node has applied since the last call.
@@ -304,6 +322,13 @@ impl Participant {
                 self.placement.on_pong(cx.now, from.member, sent)
             }
             Message::Pong { .. } => {}
+            Message::Halt { term, schema, time } => {
+                if let Some(leader) = self.leader_of(term) {
+                    let slot = leader.halt(schema, cx.now + time);
+                    cx.send(from.member, Message::Halted { term, schema, slot });
+                }
+            }
+            Message::Halted { term, schema, slot } => self.halter.on_halted(term, schema, slot),
         }
     }
 }

@@ -51,6 +51,16 @@ impl Spread {
             .collect()
     }
 
+    /// What any write of this run must wait for, a decree too.
+    pub fn burden(&self, origin: OriginId) -> Vec<HlcTimestamp> {
+        self.awaited(&[HlcTimestamp { origin, time: Micros::MAX }])
+    }
+
+    /// Whether most acceptors have yet to say that they hold the writes which they are asked about.
+    pub fn is_pending(&self) -> bool {
+        self.inquiry.as_ref().is_some_and(|it| it.ends_at.is_none())
+    }
+
     /// Whether the acceptors may lack a large write of that origin, up to this one.
     pub fn may_lack(&self, stamp: &HlcTimestamp) -> bool {
         self.large.get(&stamp.origin).is_some_and(|(first, _)| *first <= stamp.time)

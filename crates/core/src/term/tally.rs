@@ -20,7 +20,8 @@ impl Tally {
     }
 
     pub fn is_committed(&self, term: &Term, slot: u64) -> bool {
-        let holders = self.0.values().filter(|it| **it >= slot).count();
+        // A disk that has moved may be a clone, whose original has lost its seat and answers still.
+        let holders = term.acceptors.iter().filter(|it| !self.lacks(it.member, slot)).count();
         2 * holders > term.acceptors.len()
     }
 }

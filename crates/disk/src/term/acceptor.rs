@@ -18,7 +18,7 @@ use crate::{Directory, Error, Run};
 const FILE: &str = "bundles";
 const ZEROS: usize = 2 << 20;
 
-/// Damage ends the list, which counts like a rollback of this one disk.
+/// Damage ends the list, which counts like a rollback of this one disk. The mark shows whether it has.
 pub fn load(dir: &Directory, held: &FleetState) -> Result<Vec<Arc<Bundle>>, Error> {
     let bytes = if_there(fs::read(dir.path().join(FILE)))?.unwrap_or_default();
     let mut rest = &bytes[..];
@@ -89,6 +89,7 @@ pub fn run(
         let (outcome, last) = (saved.add(&new, &kept), &new[new.len() - 1]);
         match (&outcome, std::mem::replace(&mut has_failed, outcome.is_err())) {
             (Ok(()), _) => {
+                run.shared.shown.mark.lock().note_bundle(last);
                 run.emit(Event::Term(Input::Saved { term: last.term(), slot: last.slot }))
             }
             (Err(error), false) => tracing::warn!(%error, "cannot save the leader's bundles"),

@@ -138,6 +138,7 @@ fn serve(
     let (audits, for_audit) = mpsc::sync_channel(audit::BACKLOG);
     let (terms, (for_acceptor, for_leader)) = term::Threads::new();
     let bundles = term::acceptor::load(dir, &replica.fleet_state)?;
+    let bundles = shared.shown.mark.lock().keep(bundles, &replica.fleet_state);
     let (is_over, direct) = Default::default();
     let run = Run {
         shared: shared.clone(),
@@ -168,7 +169,7 @@ fn serve(
             named("log-server").spawn_scoped(scope, || server::run(&context, for_server))?;
             named("snapshots").spawn_scoped(scope, || snapshot::run(&context, for_snapshots))?;
             named("audit").spawn_scoped(scope, || audit::run(&run, for_audit))?;
-            let (kept, for_terms) = (bundles.clone(), &run);
+            let (kept, for_terms) = (bundles.bundles.clone(), &run);
             let accept = move || term::acceptor::run(dir, for_terms, kept, &for_acceptor);
             named("acceptor").spawn_scoped(scope, accept)?;
             named("leader")

@@ -75,6 +75,7 @@ mod stranded;
 mod streams;
 mod strict;
 mod templates;
+mod terms;
 mod threads;
 mod unit;
 mod unread;

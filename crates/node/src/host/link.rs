@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use meshrow_core::consensus::Refusal;
+use meshrow_core::consensus::{Condition, Refusal};
 use meshrow_core::control::Decree;
 use meshrow_core::engine::{Channel, Event, Goal, HandedOver, Lane, Reached};
 use meshrow_core::ids::{Address, MemberId, Micros, TxnId};
@@ -94,11 +94,24 @@ impl Link {
 
     /// Hands over a request for the leader of the linearizable tables.
     pub fn claim(&self, request: term::Request) -> (ClaimId, oneshot::Receiver<term::Answer>) {
+        self.ask_leader(|ticket| term::Input::Submit(ticket, request))
+    }
+
+    /// Whether that leader has halted in time.
+    pub async fn halt(&self, halt: term::Halt) -> bool {
+        let (_, answer) = self.ask_leader(move |ticket| term::Input::Halt(ticket, halt));
+        matches!(answer.await, Ok(term::Answer::Decided(_)))
+    }
+
+    fn ask_leader(
+        &self,
+        input: impl FnOnce(u64) -> term::Input + Send + 'static,
+    ) -> (ClaimId, oneshot::Receiver<term::Answer>) {
         let (id, (reply, answer)) = (ClaimId::default(), oneshot::channel());
         let ClaimId(taken) = id.clone();
         self.send(Input::Call(Box::new(move |running| {
             let &(_, ticket) = taken.get_or_init(|| (running.origin, running.claiming.add(reply)));
-            running.handle(Event::Term(term::Input::Submit(ticket, request)));
+            running.handle(Event::Term(input(ticket)));
         })));
         (id, answer)
     }
@@ -132,6 +145,7 @@ impl Link {
     pub async fn propose_promptly(
         &self,
         decree: Decree,
+        condition: Condition,
         patience: Duration,
         timeout: Duration,
         outwaits_disks: bool,
@@ -140,6 +154,7 @@ impl Link {
         let outcome = self.ask(move |running, reply| {
             let request = running.deciding.add(reply);
             running.handle(Event::Propose { request, decree, timeout });
+            running.engine.set_condition(request, condition);
             running.engine.offer_by(request, running.clock.now().steady + patience);
             if outwaits_disks {
                 running.engine.outwait_slow_voters(request);

@@ -71,7 +71,18 @@ pub(super) fn leader(fleet_state: &FleetState) -> Option<String> {
     Some(fleet_state.member(fleet_state.term()?.leader.member)?.member_info.name.clone())
 }
 
-pub(super) fn of_term(fleet_state: &FleetState) -> Option<String> {
+pub(super) fn of_term(fleet_state: &FleetState, status: &Status) -> Option<String> {
+    let awaited = &status.awaited_acceptors;
+    if !awaited.is_empty() {
+        let old = |id: &MemberId| match fleet_state.is_replaced(*id) {
+            true => format!("the old directory of {}", name(fleet_state, id)),
+            false => name(fleet_state, id).to_string(),
+        };
+        return Some(format!(
+            "linearizable tables wait for {}, which may have their latest writes; check the network, and start any that is down. If a disk is gone for good, retire its member, which can lose those writes",
+            Vec::from_iter(awaited.iter().map(old)).join(", ")
+        ));
+    }
     let warning = "linearizable tables refuse writes until every member has said how much of them it holds, since a majority of their voters is gone; bring back or retire any member that is down. Their latest writes may be lost";
     fleet_state.is_term_broken().then(|| warning.to_owned())
 }

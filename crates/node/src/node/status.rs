@@ -214,7 +214,7 @@ fn fleet_status(running: &Running, region: String, limits: Limits) -> Status {
         running.clock_warnings(),
         member_warnings::of_voters(fleet_state, &status, limits),
         Vec::from_iter(member_warnings::of_silent(fleet_state)),
-        Vec::from_iter(member_warnings::of_term(fleet_state)),
+        Vec::from_iter(member_warnings::of_term(fleet_state, &status)),
         of_old_disks,
         Vec::from_iter(overloaded_links_warning(&status.overloaded_links, &region)),
         fork_warning(running),

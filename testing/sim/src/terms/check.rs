@@ -2,11 +2,27 @@
 
 use std::collections::BTreeMap;
 
+use meshrow_core::term::Bundle;
+
 use super::World;
 use super::clients::{Kind, Rows, number_in, visible};
 use super::replication::Entry;
 
 impl World {
+    /// A bundle that is made after a change of voters must be saved by most of the new ones, if no vote was forgotten.
+    pub(super) fn check_commit(&mut self, bundle: &Bundle) {
+        let made_in = self.contents[number_in(&bundle.rows) as usize].config;
+        let place = (bundle.term().0, bundle.slot);
+        let has_it = |voter: &&usize| {
+            let disk = &self.nodes[**voter].disk;
+            disk.place() >= place || disk.file.iter().any(|it| **it == *bundle)
+        };
+        let voters = &self.configs[made_in.min(self.configs.len() - 1)].voters;
+        let is_safe = 2 * voters.iter().filter(has_it).count() > voters.len();
+        let is_excused = !self.has_decrees || self.faults.was_spoilt;
+        self.require(is_safe || is_excused, "a minority of the voters has committed a bundle");
+    }
+
     pub(super) fn check(&mut self) -> Result<(), &'static str> {
         let disks = Vec::from_iter(self.members.iter().map(|it| &self.nodes[*it].disk));
         let longest = disks.iter().max_by_key(|it| it.place()).expect("some member is left");
@@ -15,8 +31,14 @@ impl World {
         let (mut writes, mut states) = (BTreeMap::new(), BTreeMap::new());
         for entry in &longest.log {
             if let Entry::Bundle(bundle) = entry {
-                for (op, _) in &self.contents[number_in(&bundle.rows) as usize].ran {
+                let contents = &self.contents[number_in(&bundle.rows) as usize];
+                for (op, _) in &contents.ran {
                     if !writes.contains_key(op) {
+                        if contents.schema < self.ops[*op].schema {
+                            return Err(
+                                "a claim ran on a table that had been changed before it began",
+                            );
+                        }
                         step += 2;
                         writes.insert(*op, (step, self.ops[*op].run(&mut rows).0));
                     }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::term::{Answer, Input, Ran, Request};
 
+use super::decrees::SCHEMA;
 use super::{FAULTS_END, Place, World};
 
 const REFUSED: u64 = u64::MAX;
@@ -39,6 +40,8 @@ pub(super) struct Op {
     host: u64,
     pub is_keyed: bool,
     pub began: u64,
+    /// The latest that had been agreed then.
+    pub schema: u64,
     pub ended: Option<Ended>,
     /// Whether some try has had an unknown outcome.
     pub is_unknown: bool,
@@ -59,6 +62,9 @@ pub(super) struct Ended {
 /// What one bundle holds.
 #[derive(Default)]
 pub(super) struct Contents {
+    /// The schema that it ran on, and the latest other decree that had passed by then.
+    pub schema: u64,
+    pub config: usize,
     pub effects: Vec<Effect>,
     /// Its operations, each with its node's last write before it.
     pub ran: Vec<(usize, Option<HlcTimestamp>)>,
@@ -123,7 +129,18 @@ impl World {
         let is_keyed = kind != Kind::Read && self.chance(0.6);
         let (name, host, began) = (self.rng.u64(..2), self.rng.u64(..6), self.now);
         let (ended, is_unknown, is_turned_away) = Default::default();
-        self.ops.push(Op { kind, name, host, is_keyed, began, ended, is_unknown, is_turned_away });
+        let schema = self.config().schema;
+        self.ops.push(Op {
+            kind,
+            name,
+            host,
+            is_keyed,
+            began,
+            schema,
+            ended,
+            is_unknown,
+            is_turned_away,
+        });
         self.submit(node, self.ops.len() - 1);
     }
 
@@ -152,7 +169,9 @@ impl World {
         let last = disk.bundles().next_back().map(|it| (it.term().0, it.slot));
         disk.acknowledged = last.unwrap_or_default();
         let rows = if self.ops[op].kind == Kind::Read { visible(disk.rows()) } else { Rows::new() };
+        let is_stale = self.ops[op].kind == Kind::Read && disk.schema < self.ops[op].schema;
         let (at, result, place, disk) = (self.now, number_in(&result), disk.place(), disk.id);
+        self.require(!is_stale, "a read of a table that had been changed before it began");
         self.nodes[node].memory.has_claimed = true;
         self.ops[op].ended = Some(Ended { at, result, place, rows, node, disk });
     }
@@ -176,7 +195,9 @@ impl World {
     pub(super) fn execute(&mut self, node: usize, stamp: HlcTimestamp, batch: &[Request]) -> Input {
         let bodies = Vec::from_iter(batch.iter().map(|it| &it.body));
         let count = if self.chance(0.1) { bodies.len().div_ceil(2) } else { bodies.len() };
-        let (mut contents, mut results) = (Contents::default(), Vec::new());
+        let (schema, config) = (self.nodes[node].disk.schema, self.configs.len() - 1);
+        let (mut contents, mut results) =
+            (Contents { schema, config, ..Contents::default() }, Vec::new());
         let mut rows = std::mem::take(&mut self.nodes[node].memory.copy);
         for body in &bodies[..count] {
             if body.is_empty() {
@@ -198,9 +219,11 @@ impl World {
             results.push(padded(result, 8));
         }
         self.nodes[node].memory.copy = rows;
+        let has_run = !contents.ran.is_empty();
         self.contents.push(Rc::new(contents));
         let length = if self.chance(self.faults.large) { LARGE_BYTES } else { 8 };
         let rows = padded(self.contents.len() as u64 - 1, length);
-        Input::Ran(Ran { stamp, rows, results, ..Ran::default() })
+        let deps = Vec::from_iter(has_run.then_some(HlcTimestamp { time: schema, origin: SCHEMA }));
+        Input::Ran(Ran { stamp, rows, results, deps, ..Ran::default() })
     }
 }

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use meshrow_core::term::{Bundle, Term};
 
+use super::decrees::Config;
 use super::host::Node;
 use super::replication::Disk;
-use super::{FAULTS_END, World};
+use super::{FAULTS_END, Kind, World};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
@@ -26,7 +27,23 @@ enum Fault {
     Reseat,
     /// A voter is retired. It may run for a while yet.
     Retire,
+    /// The leader applies no decree for a while.
+    Lag,
+    ChangeSchema,
+    /// Some voters start elsewhere with their disks, and so without their marks.
+    Move,
+    Unmount,
+    RestartAll,
 }
+
+const AROUND_DECREES: [(Fault, usize); 6] = [
+    (Fault::Lag, 3),
+    (Fault::ChangeSchema, 4),
+    (Fault::Reseat, 2),
+    (Fault::Move, 1),
+    (Fault::Unmount, 2),
+    (Fault::RestartAll, 2),
+];
 
 const WEIGHTS: [(Fault, usize); 12] = [
     (Fault::Restart, 2),
@@ -52,8 +69,12 @@ pub(super) struct Faults {
     pub large: f64,
     pub slowest_sync: u64,
     pub will_force: bool,
+    /// Any number of disks may be out for a while, and so none is ever spoilt.
+    has_mounts: bool,
     /// The term that force has broken.
     pub broken: Option<u64>,
+    /// Whether any disk has been, so that its vote may have been forgotten.
+    pub was_spoilt: bool,
     pub clones: Vec<usize>,
     pub retired: Option<usize>,
     /// Each fault, as many times as it is likely.
@@ -65,17 +86,21 @@ pub(super) struct Faults {
 }
 
 impl Faults {
-    pub fn draw(rng: &mut Rng) -> Self {
+    pub fn draw(rng: &mut Rng, has_decrees: bool) -> Self {
         let mut any = |shares: [f64; 3]| shares[rng.usize(..3)];
         let (loss, late) = (any([0.0, 0.02, 0.1]), any([0.0, 0.02, 0.1]));
         let (large, ambushes) = (any([0.0, 0.0, 0.1]), any([0.0, 0.3, 1.0]));
         let mut mix = vec![Fault::Heal; 30];
-        for (fault, weight) in WEIGHTS {
+        for (fault, weight) in
+            WEIGHTS.into_iter().chain(AROUND_DECREES.into_iter().filter(|_| has_decrees))
+        {
             mix.extend(vec![fault; weight * [0, 3, 10][rng.usize(..3)]]);
         }
         let (gap, slowest_sync) = ([300, 900, 2_000][rng.usize(..3)], [30, 600][rng.usize(..2)]);
         let will_force = rng.f64() < 0.15;
-        Self { loss, late, large, slowest_sync, will_force, mix, gap, ambushes, ..Self::default() }
+        let has_mounts = has_decrees && !will_force && rng.u8(..3) == 0;
+        let unharmed = Self { has_mounts, ..Self::default() };
+        Self { loss, late, large, slowest_sync, will_force, mix, gap, ambushes, ..unharmed }
     }
 }
 
@@ -113,9 +138,38 @@ impl World {
                 self.count("power cuts");
                 for node in all {
                     let delay = self.rng.u64(1..1_000);
+                    self.boot(node, delay);
+                }
+            }
+            Fault::RestartAll => {
+                for node in all {
+                    let delay = self.rng.u64(1..1_000);
                     self.restart(node, delay);
                 }
             }
+            Fault::Move => {
+                for node in self.voters.clone() {
+                    if self.rng.bool() {
+                        self.boot(node, 100);
+                    }
+                }
+            }
+            Fault::Lag => {
+                let leader = self.leader();
+                self.nodes[leader].lags_until = self.now + self.rng.u64(..5_000);
+            }
+            Fault::ChangeSchema => self.halt(node),
+            Fault::Unmount if self.faults.has_mounts => {
+                // Some of its last bundles are then on a bare majority.
+                let (leader, delay) = (self.leader(), self.rng.u64(80..400));
+                self.isolate(leader);
+                let beside = self.pick(&self.voters.clone());
+                self.nodes[beside].side = true;
+                self.at(delay, move |world| {
+                    [leader, beside].into_iter().for_each(|it| world.unmount(it))
+                });
+            }
+            Fault::Unmount => {}
             Fault::Reseat => {
                 let seat = self.rng.usize(..self.voters.len());
                 self.reseat(node, seat);
@@ -133,9 +187,16 @@ impl World {
     fn reseat(&mut self, proposer: usize, seat: usize) -> bool {
         let may_sit = |it: &usize| !self.voters.contains(it) && self.faults.retired != Some(*it);
         let spare = self.members.iter().copied().find(may_sit);
-        let passes = self.reached(proposer).len() >= self.majority();
+        let reseat = |it: &mut Config| {
+            it.voters[seat] = spare.expect("two members had no seat, and only one retires");
+        };
+        let passes = match self.has_decrees {
+            true => self.vote(proposer, reseat),
+            false => (self.reached(proposer).len() >= self.majority())
+                .then(|| self.decree(reseat))
+                .is_some(),
+        };
         if passes {
-            self.voters[seat] = spare.expect("two members had no seat, and only one retires");
             self.count("changes of voters");
         }
         passes
@@ -160,10 +221,41 @@ impl World {
     fn restart(&mut self, node: usize, delay: u64) {
         self.kill(node);
         self.at(delay, move |world| {
-            if world.nodes[node].participant.is_none() && world.members.contains(&node) {
+            if world.nodes[node].participant.is_none()
+                && world.members.contains(&node)
+                && !world.config().replaced.contains(&node)
+            {
                 world.start(node);
             }
         });
+    }
+
+    pub(super) fn boot(&mut self, node: usize, delay: u64) {
+        self.restart(node, delay);
+        self.nodes[node].custody = Default::default();
+    }
+
+    /// Claims must resume whenever most voters have whole disks.
+    pub(super) fn restart_beside_the_dead(&mut self) -> Result<(), &'static str> {
+        if !self.has_decrees {
+            return Ok(());
+        }
+        // The term may name a clone that has ended.
+        self.members.clone().into_iter().for_each(|it| self.restart(it, 1));
+        self.run_for(10_000)?;
+        let mut voters = self.voters.clone();
+        self.rng.shuffle(&mut voters);
+        voters.split_off(self.majority()).into_iter().for_each(|it| self.kill(it));
+        voters.iter().for_each(|it| self.restart(*it, 100));
+        self.run_for(10_000)?;
+        for _ in 0..5 {
+            self.begin(voters[0], Kind::Read);
+            self.run_for(2_000)?;
+            if self.ops.last().is_some_and(|it| it.ended.is_some()) {
+                return Ok(());
+            }
+        }
+        Err("stuck though most voters have whole disks")
     }
 
     fn heal(&mut self) {
@@ -189,8 +281,11 @@ impl World {
     /// The fault model: only a minority, each of them until a later term has seated it.
     fn spoil(&mut self, node: usize) -> bool {
         let others = self.faults.spoilt.keys().filter(|it| **it != node).count();
-        let may =
-            self.now < FAULTS_END && node < self.witness && 2 * (others + 1) < self.voters.len();
+        let may = !self.faults.has_mounts
+            && self.now < FAULTS_END
+            && node < self.witness
+            && 2 * (others + 1) < self.voters.len();
+        self.faults.was_spoilt |= may;
         self.faults.spoilt.extend(may.then_some((node, self.last_term)));
         may
     }
@@ -283,7 +378,8 @@ impl World {
         let term = places.max().expect("some member is left");
         self.decrees.retain(|closes, _| *closes < term);
         // With no term there is nothing to break, and a client's request asks for the first.
-        (self.voters, self.faults.broken) = (self.members.clone(), Some(term).filter(|it| *it > 0));
+        self.faults.broken = Some(term).filter(|it| *it > 0);
+        self.keep_known_decrees();
         for node in self.members.clone() {
             self.nodes[node].memory.inbox.clear();
             let delay = self.rng.u64(..1_000);

@@ -6,9 +6,12 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use meshrow_core::ids::{HlcTimestamp, MILLI, MemberId, Micros, OriginId};
-use meshrow_core::term::{Bundle, Ground, Input, Message, Output, Participant, Run, Task, Term};
+use meshrow_core::term::{
+    Answer, Bundle, Custody, Ground, Input, Message, Output, Participant, Run, Task, Term,
+};
 
 use super::clients::Rows;
+use super::decrees::{Config, HALTS, SCHEMA};
 use super::replication::{Disk, Entry, Vector};
 use super::{Place, World};
 
@@ -21,6 +24,9 @@ pub(super) struct Node {
     pub images: Vec<Disk>,
     pub side: bool,
     pub paused_until: u64,
+    pub lags_until: u64,
+    /// It outlasts the process, and not a boot.
+    pub custody: Custody,
     /// What its time of day and its steady clock add to the true time.
     skew: u64,
     pub leap: u64,
@@ -35,6 +41,8 @@ pub(super) struct Memory {
     /// What has arrived, by the place that it must follow.
     pub inbox: BTreeMap<Place, Entry>,
     pub waiting: BTreeSet<HlcTimestamp>,
+    /// The last [`Config`] that it has voted for.
+    pub accepted: usize,
     /// The leader's private copy.
     pub copy: Rows,
     /// The operations that await an answer.
@@ -50,6 +58,7 @@ pub(super) struct Memory {
 #[derive(Clone)]
 pub(super) enum Packet {
     Term(Message),
+    TermAs(Run, Message),
     Summary(Place, Vector),
     Snapshot(Rc<Disk>),
     Entries(Vec<Entry>, Vec<HlcTimestamp>),
@@ -65,6 +74,8 @@ impl Node {
             images: Vec::new(),
             side: false,
             paused_until: 0,
+            lags_until: 0,
+            custody: Custody::default(),
             skew: rng.u64(..18_000),
             leap: 0,
             memory: Memory::default(),
@@ -78,6 +89,12 @@ impl Node {
 }
 
 pub(super) struct View<'a>(pub &'a World, pub &'a Node);
+
+impl View<'_> {
+    fn config(&self) -> &Config {
+        if self.0.has_decrees { &self.0.configs[self.1.disk.config] } else { self.0.config() }
+    }
+}
 
 impl Ground for View<'_> {
     fn term(&self) -> Option<&Term> {
@@ -96,6 +113,23 @@ impl Ground for View<'_> {
         self.1.disk.broken == Some(self.1.disk.place().0)
     }
 
+    fn is_forced(&self) -> bool {
+        self.is_broken()
+    }
+
+    fn is_unseating(&self) -> bool {
+        let Self(world, node) = self;
+        let accepted = Some(node.memory.accepted).filter(|it| *it > node.disk.config);
+        let seats = self.term().into_iter().flat_map(|it| &it.acceptors);
+        let unseats =
+            |it: &Config| !seats.clone().map(|it| it.member.0 as usize).eq(it.voters.clone());
+        unseats(self.config()) || accepted.is_some_and(|it| unseats(&world.configs[it]))
+    }
+
+    fn schema(&self) -> (u64, HlcTimestamp) {
+        (self.1.disk.schema, HlcTimestamp { time: self.1.disk.schema, origin: SCHEMA })
+    }
+
     fn holds(&self, stamps: &[HlcTimestamp]) -> bool {
         self.1.disk.holds(stamps)
     }
@@ -109,12 +143,12 @@ impl Ground for View<'_> {
     }
 
     fn voters(&self) -> Vec<Run> {
-        let Self(world, node) = self;
+        let node = self.1;
         let latest = |member| match node.memory.runs.get(&member) {
             _ if member == node.run.member => node.run,
             origin => Run { member, origin: origin.copied().unwrap_or_default() },
         };
-        world.voters.iter().map(|it| latest(MemberId(*it as u64))).collect()
+        self.config().voters.iter().map(|it| latest(MemberId(*it as u64))).collect()
     }
 
     fn members(&self) -> Vec<MemberId> {
@@ -122,7 +156,8 @@ impl Ground for View<'_> {
     }
 
     fn is_gone(&self, member: MemberId) -> bool {
-        self.0.faults.retired == Some(member.0 as usize)
+        let member = member.0 as usize;
+        self.0.faults.retired == Some(member) || self.0.config().replaced.contains(&member)
     }
 
     fn rank(&self) -> u64 {
@@ -140,8 +175,16 @@ impl World {
     pub(super) fn start(&mut self, node: usize) {
         self.nodes[node].run.origin = OriginId(self.new_id());
         self.nodes[node].memory = Memory { has_claimed: true, ..Memory::default() };
-        let it = &self.nodes[node];
-        let participant = Participant::new(it.run, it.disk.file.clone());
+        let Node { run, disk, custody, .. } = &mut self.nodes[node];
+        let (open, slot) = disk.place();
+        let applied = |term: OriginId| match term.0 == open {
+            true => Some(slot),
+            false => disk.ends.get(&term.0).map(|_| u64::MAX),
+        };
+        let term = disk.decree.as_ref().map(|it| &it.term);
+        let mut kept = custody.pass_to(run.origin, disk.file.clone(), term, applied);
+        kept.runs.retain(|_| self.has_decrees);
+        let participant = Participant::new(*run, kept);
         self.nodes[node].participant = Some(participant);
         self.handle(node, None);
         let delay = self.rng.u64(..200);
@@ -167,6 +210,7 @@ impl World {
         self.nodes[node].hear_of(from);
         match packet {
             Packet::Term(message) => self.handle(node, Input::Message(from, message)),
+            Packet::TermAs(run, message) => self.handle(node, Input::Message(run, message)),
             Packet::Summary(place, plain) => self.on_summary(node, from, place, &plain),
             Packet::Snapshot(donor) => self.on_snapshot(node, &donor),
             Packet::Entries(entries, writes) => self.on_entries(node, entries, writes),
@@ -208,6 +252,16 @@ impl World {
                 }
                 self.send(node, to.0 as usize, Packet::Term(message));
             }
+            Output::SendAs(run, to, message) => {
+                self.count("answers for an earlier run");
+                self.ambush_acceptor(node);
+                self.send(node, to.0 as usize, Packet::TermAs(run, message));
+            }
+            Output::Task(Task::Answer(ticket @ HALTS.., answer)) => {
+                if matches!(answer, Answer::Decided(_)) {
+                    self.on_halted(node, ticket);
+                }
+            }
             Output::Task(Task::Answer(op, answer)) => self.on_answer(node, op as usize, answer),
             Output::Task(Task::Save(bundle)) => {
                 let longest = self.pick(&[3, 3, 30, self.faults.slowest_sync]);
@@ -219,6 +273,7 @@ impl World {
                     let bundle =
                         world.nodes[node].memory.unsynced.pop_front().expect("it was put there");
                     let saved = Input::Saved { term: bundle.term(), slot: bundle.slot };
+                    world.nodes[node].custody.note_saved(&bundle);
                     world.nodes[node].disk.file.push(bundle);
                     world.handle(node, saved);
                 });
@@ -231,6 +286,7 @@ impl World {
                 self.in_run(delay, node, move |world| world.handle(node, ran));
             }
             Output::Publish(bundle) => {
+                self.check_commit(&bundle);
                 self.ambush_leader(node, &bundle);
                 self.in_run(0, node, move |world| world.publish(node, Entry::Bundle(bundle)));
             }

@@ -5,10 +5,14 @@
 //! rolled back, cloned or retired. Some histories then lose most voters, and use force. The final order
 //! is replayed on one sequential database, and compared with what clients saw.
 //!
-//! Decrees are atomic here. SQL, schemas, seals, frozen origins and forks are left out.
+//! From [`DECREES_FROM`] on, nodes also lag behind [other decrees](decrees), disks are moved and replaced, the table is
+//! changed, and processes restart with their marks. Such a history ends with a restart beside dead voters.
+//!
+//! Decrees are atomic here. SQL, seals, frozen origins and forks are left out.
 
 mod check;
 mod clients;
+mod decrees;
 mod faults;
 mod host;
 mod replication;
@@ -18,9 +22,10 @@ use std::rc::Rc;
 
 use fastrand::Rng;
 use meshrow_core::ids::{HlcTimestamp, OriginId};
-use meshrow_core::term::{Handover, Run};
+use meshrow_core::term::{Halt, Handover, Run};
 
 use self::clients::{Contents, Kind, Op};
+use self::decrees::Config;
 use self::faults::Faults;
 use self::host::{Node, Packet};
 use self::replication::{Decree, Plain};
@@ -29,6 +34,8 @@ use self::replication::{Decree, Plain};
 const FAULTS_END: u64 = 20_000;
 /// From this seed on, leaders move to quicker voters, and nodes know which of their writes are large.
 const MOVES_FROM: u64 = 500;
+/// The first seed that has the faults around other decrees.
+pub const DECREES_FROM: u64 = 1 << 32;
 
 /// How often each thing of note happened.
 pub type Counts = BTreeMap<&'static str, u64>;
@@ -52,6 +59,10 @@ struct World {
     last_term: u64,
     faults: Faults,
     has_moves: bool,
+    has_decrees: bool,
+    /// What each decree other than a term has left, from the founding on.
+    configs: Vec<Config>,
+    halts: Vec<Halt>,
     cut: BTreeSet<(usize, usize)>,
     ops: Vec<Op>,
     /// A bundle's rows are an index into these.
@@ -80,7 +91,8 @@ pub fn run(seed: u64) -> Result<Counts, &'static str> {
         };
         if awake == world.members && world.ops.iter().enumerate().all(is_settled) {
             world.run_for(3_000)?;
-            return world.check().map(|()| world.counts);
+            world.check()?;
+            return world.restart_beside_the_dead().map(|()| world.counts);
         }
     }
     Err("stuck after the faults have ended")
@@ -108,7 +120,10 @@ impl World {
         let members = Vec::from_iter(0..voters.len() + 2);
         let mut world = Self {
             nodes: members.iter().map(|member| Node::new(*member, &mut rng)).collect(),
-            faults: Faults::draw(&mut rng),
+            faults: Faults::draw(&mut rng, seed >= DECREES_FROM),
+            has_decrees: seed >= DECREES_FROM,
+            configs: vec![Config::default()],
+            halts: Vec::new(),
             has_moves: seed >= MOVES_FROM,
             rng,
             now: 0,
@@ -127,6 +142,7 @@ impl World {
             counts: Counts::new(),
             violation: None,
         };
+        world.configs[0].voters = world.voters.clone();
         (0..world.nodes.len()).for_each(|node| world.start(node));
         let acceptors = Vec::from_iter(world.voters.iter().map(|it| world.nodes[*it].run));
         let (closes, leader) = (OriginId(0), acceptors[0]);

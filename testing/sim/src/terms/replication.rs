@@ -8,6 +8,7 @@ use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::term::{Bundle, Handover, Run, Term};
 
 use super::clients::{Key, Rows, number_in};
+use super::decrees::SCHEMA;
 use super::host::{Node, Packet};
 use super::{Place, World};
 
@@ -17,6 +18,8 @@ pub(super) type Vector = BTreeMap<OriginId, u64>;
 pub(super) struct Decree {
     pub term: Term,
     handover: Handover,
+    /// The number of the last other decree before it.
+    config: usize,
 }
 
 #[derive(Clone)]
@@ -57,6 +60,9 @@ pub(super) struct Disk {
     pub ends: BTreeMap<u64, u64>,
     /// The term in which it has learnt of a forced decree.
     pub broken: Option<u64>,
+    /// The number of the last other decree that it has applied, and the schema that this has left.
+    pub config: usize,
+    pub schema: u64,
     pub clock: Micros,
     /// The acceptor's.
     pub file: Vec<Arc<Bundle>>,
@@ -73,7 +79,11 @@ impl Disk {
     }
 
     pub fn holds(&self, stamps: &[HlcTimestamp]) -> bool {
-        stamps.iter().all(|it| it.time <= self.plain.get(&it.origin).copied().unwrap_or(0))
+        let held = |origin| match origin {
+            SCHEMA => self.schema,
+            _ => self.plain.get(&origin).copied().unwrap_or(0),
+        };
+        stamps.iter().all(|it| it.time <= held(it.origin))
     }
 
     pub fn bundles(&self) -> impl DoubleEndedIterator<Item = &Arc<Bundle>> {
@@ -97,7 +107,10 @@ impl World {
     pub(super) fn decide(&mut self, node: usize, base: Place, handover: Handover) {
         let heeds = |voter: &usize| {
             let disk = &self.nodes[*voter].disk;
-            disk.place() >= base && handover.tail.iter().all(|it| disk.holds(&it.deps))
+            let has_decrees = !self.has_decrees || disk.config + 1 == self.configs.len();
+            has_decrees
+                && disk.place() >= base
+                && handover.tail.iter().all(|it| disk.holds(&it.deps))
         };
         let seats = handover.acceptors.iter().map(|it| it.member.0 as usize);
         if self.reached(node).into_iter().filter(heeds).count() >= self.majority()
@@ -117,7 +130,7 @@ impl World {
         self.last_term += 1;
         let (leader, acceptors) = (handover.leader, handover.acceptors.clone());
         let term = Term { id: OriginId(self.last_term), leader, acceptors };
-        let decree = Rc::new(Decree { term, handover });
+        let decree = Rc::new(Decree { term, handover, config: self.configs.len() - 1 });
         self.decrees.insert(decree.handover.closes.0, decree.clone());
         decree
     }
@@ -129,6 +142,10 @@ impl World {
 
     pub(super) fn gossip(&mut self, node: usize) {
         self.in_run(200, node, move |world| world.gossip(node));
+        if self.has_decrees && self.reached(node).len() >= self.majority() && self.rng.bool() {
+            self.learn(node, self.configs.len() - 1);
+            self.on_entries(node, Vec::new(), Vec::new());
+        }
         let (to, it) = (self.any_member(), &self.nodes[node]);
         let (place, is_voter) = (it.disk.place(), self.voters.contains(&it.member));
         self.send(node, to, Packet::Summary(place, it.disk.plain.clone()));
@@ -156,11 +173,12 @@ impl World {
     }
 
     pub(super) fn on_snapshot(&mut self, node: usize, donor: &Disk) {
-        let disk = &mut self.nodes[node].disk;
+        let Node { disk, lags_until, .. } = &mut self.nodes[node];
         let (term, slot) = disk.place();
-        if donor.place() <= (term, slot) {
+        if donor.place() <= (term, slot) || self.now < *lags_until {
             return;
         }
+        (disk.config, disk.schema) = (disk.config, disk.schema).max((donor.config, donor.schema));
         donor.cells.iter().for_each(|(key, (time, value))| disk.merge(*key, *time, *value));
         for (origin, count) in &donor.plain {
             let held = disk.plain.entry(*origin).or_default();
@@ -202,6 +220,10 @@ impl World {
                     self.apply(node, bundle);
                 }
                 Some(Entry::Decree(decree)) => {
+                    if !self.learn(node, decree.config) {
+                        break;
+                    }
+                    let it = &mut self.nodes[node];
                     it.disk.ends.insert(decree.handover.closes.0, decree.handover.end);
                     it.disk.log.push(Entry::Decree(decree.clone()));
                     self.enter(node, decree);
@@ -226,7 +248,9 @@ impl World {
         disk.clock = disk.clock.max(bundle.stamp.time);
         disk.log.push(Entry::Bundle(bundle));
         let is_in_order = contents.ran.iter().all(|(_, after)| disk.holds(after.as_slice()));
+        let is_late = !contents.effects.is_empty() && contents.schema < disk.schema;
         self.require(is_in_order, "a claim shows before its node's earlier write");
+        self.require(!is_late, "a claim shows after a change of the table that it ran on");
     }
 
     fn apply_writes(&mut self, node: usize) {

@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use bytes::Bytes;
 use meshrow_core::control::Decree;
 use meshrow_core::engine::Event;
-use meshrow_core::ids::{HlcTimestamp, MILLI, Micros, SECOND, TxnId};
+use meshrow_core::ids::{HlcTimestamp, MILLI, Micros, OriginId, SECOND, TxnId};
 use meshrow_core::rows::{self, Effect, Knew, Op, RowKey, Tables, Value};
-use meshrow_core::term::{Answer, Bundle, Input, Ran, Request, Task};
+use meshrow_core::term::{Answer, Bundle, Input, Kept, Ran, Request, Task};
 
 use super::{Step, World, trace};
 use crate::disk::Disk;
@@ -23,6 +23,8 @@ const KEYS: i64 = 3;
 
 #[derive(Debug, Default)]
 pub struct Claims {
+    /// No disk is lost in this history, so nothing excuses the loss of a claim.
+    pub are_all_kept: bool,
     /// For each request that has no answer: whether it writes, and the highest number given out before it was sent.
     waiting: BTreeMap<u64, (bool, i64)>,
     answers: BTreeMap<u64, Answer>,
@@ -93,8 +95,25 @@ impl World {
         }
     }
 
+    /// What the run `origin` finds at its start.
+    pub(super) fn kept_bundles(&mut self, host: Host, origin: OriginId) -> Kept {
+        let machine = &mut self.machines[host];
+        let Disk { member, bundles, fleet_state: held, .. } =
+            machine.disk.as_ref().expect("it starts");
+        let bundles = bundles.iter().filter(|it| held.lacks_bundle(it)).cloned().collect();
+        let custody = machine.custodies.entry(*member).or_default();
+        custody.pass_to(origin, bundles, held.term(), |it| held.slot_of(it))
+    }
+
+    /// The acceptors that this host says that it waits for.
+    pub fn awaited_acceptors(&mut self, host: Host) -> Vec<meshrow_core::ids::MemberId> {
+        self.run_mut(host).engine.status().awaited_acceptors
+    }
+
     pub(super) fn save_bundle(&mut self, host: Host, bundle: Arc<Bundle>) {
         let saved = Input::Saved { term: bundle.term(), slot: bundle.slot };
+        let member = self.disk(host).member;
+        self.machines[host].custodies.entry(member).or_default().note_saved(&bundle);
         let Disk { bundles, fleet_state, .. } = self.disk_mut(host);
         bundles.retain(|it| fleet_state.lacks_bundle(it));
         bundles.push(bundle);
@@ -168,9 +187,10 @@ impl World {
     /// The manual lets claims be lost only with most of the voters, or by force.
     fn may_lose_claims(&self) -> bool {
         let is_cut = |it: &Decree| matches!(it, Decree::Term(it) if it.is_census);
-        self.history.is_beyond_model
-            || !self.history.forks.is_empty()
-            || self.history.decrees.values().any(|it| is_cut(&it.decree))
+        !self.history.claims.are_all_kept
+            && (self.history.is_beyond_model
+                || !self.history.forks.is_empty()
+                || self.history.decrees.values().any(|it| is_cut(&it.decree)))
     }
 
     fn on_answer(&mut self, host: Host, ticket: u64, answer: Answer) {

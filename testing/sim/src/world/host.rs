@@ -90,12 +90,12 @@ impl World {
             former_member,
             seed: self.rng.u64(..),
         };
+        let member = disk.member;
         let author = Author::new(origin).after(boot.assurance.whole_run(&boot.fleet_state));
         let leading = Leading::default();
         let author = author.following(leading.has_claimed.clone());
         let mut engine = Engine::new(boot, Now { steady: 0, wall: self.wall(host) });
-        let saved = disk.bundles.iter().filter(|it| disk.fleet_state.lacks_bundle(it));
-        engine.recall_bundles(saved.cloned().collect());
+        engine.recall_bundles(self.kept_bundles(host, origin));
         engine.recall_doubt(0, self.machines[host].doubt);
         self.machines[host].run = Some(Run {
             origin,
@@ -110,7 +110,7 @@ impl World {
             strict: BTreeMap::new(),
             proposals: BTreeMap::new(),
             forcing: false,
-            snapshots: Snapshots::new(disk.member, origin.0),
+            snapshots: Snapshots::new(member, origin.0),
             startup: self.startup(host),
             leading,
             started: self.now(),
@@ -370,7 +370,10 @@ impl World {
 
     fn send(&mut self, from: Host, to: Address, lane: Lane, frame: Bytes) {
         let Some(target) = host_at(to).filter(|host| *host < self.machines.len()) else { return };
-        if self.refuses_connection(from, target) {
+        let is_lost = |loses: fn(&Message) -> bool| {
+            Envelope::decode(&frame).is_ok_and(|it| loses(&it.message))
+        };
+        if self.loses.is_some_and(is_lost) || self.refuses_connection(from, target) {
             return;
         }
         self.note_voucher(from, target);

@@ -27,6 +27,7 @@ impl World {
         self.kill(host);
         trace!(self, 1, host, "loses its memory");
         self.machines[host].marks.clear();
+        self.machines[host].custodies.clear();
     }
 
     /// Moves every clock on, as if this time had passed with nothing written.

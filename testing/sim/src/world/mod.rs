@@ -143,6 +143,7 @@ pub struct Machine {
     run: Option<Run>,
     /// What its memory says of each member that has run on it since it booted.
     marks: BTreeMap<MemberId, Marked>,
+    custodies: BTreeMap<MemberId, meshrow_core::term::Custody>,
     /// The one of those that ran last.
     ran_last: MemberId,
     /// The operator vouches for its disk, until the node has started.
@@ -201,6 +202,8 @@ pub struct World {
     forced_out: BTreeMap<u64, MemberId>,
     /// When set, every frame is kept here with its sender.
     pub tap: Option<Vec<(Host, Bytes)>>,
+    /// When set, these messages are lost on every link.
+    pub loses: Option<fn(&meshrow_core::wire::Message) -> bool>,
     /// The latest that the operator was given.
     ticket: Option<HeldTicket>,
     images: BTreeMap<ImageId, Rc<Disk>>,
@@ -245,6 +248,7 @@ impl World {
             outcomes: BTreeMap::new(),
             forced_out: BTreeMap::new(),
             tap: None,
+            loses: None,
             ticket: None,
             images: BTreeMap::new(),
             queue: Queue::default(),
@@ -273,6 +277,7 @@ impl World {
             unmounted: None,
             run: None,
             marks: BTreeMap::new(),
+            custodies: BTreeMap::new(),
             ran_last: MemberId::default(),
             is_trusted: false,
             doubt: Doubt::None,

@@ -11,7 +11,7 @@ use meshrow_sim::world::{Mode, Settings, World};
 use crate::stage::{Outcome, SEEDS, Stage, play};
 
 /// How long a claim takes, if it is decided.
-fn time_claim(world: &mut World, host: Host) -> Outcome<Option<Micros>> {
+pub fn time_claim(world: &mut World, host: Host) -> Outcome<Option<Micros>> {
     let (began, ticket) = (world.now(), world.claim(host, true).unwrap());
     while world.answer_to(ticket).is_none() {
         world.run(MILLI)?;
@@ -19,7 +19,7 @@ fn time_claim(world: &mut World, host: Host) -> Outcome<Option<Micros>> {
     Ok(matches!(world.answer_to(ticket), Some(Answer::Decided(_))).then(|| world.now() - began))
 }
 
-fn leader(world: &World, seen_from: Host) -> Host {
+pub fn leader(world: &World, seen_from: Host) -> Host {
     let leader = world.disk(seen_from).fleet_state.term().unwrap().leader.member;
     world.hosts().find(|it| world.disk(*it).member == leader).unwrap()
 }

@@ -11,6 +11,7 @@ mod doubles;
 mod eviction;
 mod followers;
 mod forks;
+mod handovers;
 mod histories;
 mod holders;
 mod installs;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId, SECOND};
 use meshrow_core::lane::FRAME_BYTES;
 use meshrow_core::term::{
-    Answer, Bundle, Ground, Holding, Input, MAX_BUNDLE_BYTES, Message, Output, Participant, Ran,
-    Request, Run, Task, Term, keeping,
+    Answer, Bundle, Ground, Holding, Input, Kept, MAX_BUNDLE_BYTES, Message, Output, Participant,
+    Ran, Request, Run, Task, Term, keeping,
 };
 use meshrow_sim::terms::{self, Counts};
 
@@ -20,6 +20,19 @@ fn every_history_is_linearizable() {
     println!("{total:#?}");
     let is_short = meshrow_seeds::range(0..1_000).count() < 1_000;
     assert!(is_short || total.len() == 12, "some kind of event was never reached");
+}
+
+#[test]
+fn claims_are_ordered_with_the_decrees_around_them() {
+    let mut total = Counts::new();
+    for seed in meshrow_seeds::range(0..600) {
+        let counts = terms::run(terms::DECREES_FROM + seed);
+        let counts = counts.unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+        counts.into_iter().for_each(|(what, count)| *total.entry(what).or_default() += count);
+    }
+    println!("{total:#?}");
+    let is_short = meshrow_seeds::range(0..600).count() < 600;
+    assert!(is_short || total.len() == 15, "some kind of event was never reached");
 }
 
 #[test]
@@ -55,6 +68,18 @@ impl Ground for Fixed {
 
     fn is_broken(&self) -> bool {
         self.1
+    }
+
+    fn is_forced(&self) -> bool {
+        self.1
+    }
+
+    fn is_unseating(&self) -> bool {
+        false
+    }
+
+    fn schema(&self) -> (u64, HlcTimestamp) {
+        Default::default()
     }
 
     fn holds(&self, _: &[HlcTimestamp]) -> bool {
@@ -98,7 +123,7 @@ fn handle(node: &mut Participant, now: Micros, ground: &Fixed, input: Input) -> 
 
 /// A node that has sent a request in term 7, and the leader's reply that names slot 3.
 fn awaiting_reply() -> (Participant, Input) {
-    let mut node = Participant::new(ME, Vec::new());
+    let mut node = Participant::new(ME, Kept::default());
     let request = Request { after: Vec::new(), body: "claim".into() };
     let sent = handle(&mut node, 0, &in_term(7), Input::Submit(9, request));
     let [Output::Send(_, Message::Forward { term, requests, .. })] = &sent[..] else {
@@ -137,7 +162,8 @@ fn a_closer_catches_up_rather_than_join_tails_that_no_frame_has_room_for() {
 fn a_saved_bundle_that_could_reach_no_other_acceptor_is_forgotten() {
     let is_kept = |acceptors: &[Run], bytes| {
         let term = Term { id: OriginId(7), leader: LEADER, acceptors: acceptors.into() };
-        let mut node = Participant::new(ME, vec![bundle_of(6, bytes)]);
+        let mut node =
+            Participant::new(ME, Kept { bundles: vec![bundle_of(6, bytes)], runs: Vec::new() });
         let stop = Input::Message(LEADER, Message::Stop { term: term.id });
         match &node.take(0, &Fixed(Some(term), false), stop)[..] {
             [Output::Send(_, Message::Stopped { holding, .. })] => !holding.tail.is_empty(),
@@ -151,7 +177,7 @@ fn a_saved_bundle_that_could_reach_no_other_acceptor_is_forgotten() {
 #[test]
 fn a_leader_offers_no_bundle_that_would_keep_its_term_from_closing() {
     let is_offered = |bytes| {
-        let mut node = Participant::new(LEADER, Vec::new());
+        let mut node = Participant::new(LEADER, Kept::default());
         node.poll(0, &in_term(7));
         let stamp = HlcTimestamp { time: 1, origin: OriginId(7) };
         let ran = Input::Ran(Ran { stamp, rows: vec![0; bytes].into(), ..Ran::default() });
@@ -180,7 +206,7 @@ fn no_client_hears_of_a_broken_term_before_its_end() {
 #[test]
 fn a_broken_term_ends_without_a_tail_once_every_member_has_given_its_last_word() {
     let term = Term { id: OriginId(7), leader: ME, acceptors: vec![LEADER] };
-    let (mut node, broken) = (Participant::new(LEADER, Vec::new()), Fixed(Some(term), true));
+    let (mut node, broken) = (Participant::new(LEADER, Kept::default()), Fixed(Some(term), true));
     node.poll(0, &broken);
     let mut proposal_after = |from, is_final| {
         let holding = Holding { applied: 5, tail: vec![bundle(6)], is_final };
@@ -197,7 +223,7 @@ fn a_broken_term_ends_without_a_tail_once_every_member_has_given_its_last_word()
 
 #[test]
 fn with_no_term_it_sends_nothing_and_sets_no_timer() {
-    let mut node = Participant::new(LEADER, Vec::new());
+    let mut node = Participant::new(LEADER, Kept::default());
     assert!(node.poll(60 * SECOND, &Fixed(None, false)).is_empty());
     assert_eq!(node.wake_at(60 * SECOND), None);
 }

@@ -3,6 +3,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use super::*;
 use crate::bundle::{Bundle, Handover, Run};
+use crate::control::{Migration, MigrationRows};
 
 impl Node {
     /// It ends the term at what this node holds, and makes this node the leader.
@@ -130,7 +131,7 @@ fn a_seal_closes_ended_terms_and_empty_bundles_need_none() {
 }
 
 #[test]
-fn force_or_the_loss_of_half_of_the_acceptors_breaks_a_term() {
+fn force_or_the_loss_of_most_acceptors_breaks_a_term() {
     let [mut node, ..] = in_term();
     let (ordinary, mut forced) = (Decree::Term(node.handover().into()), node.clone());
     forced.decree(Decree::Voters(vec![forced.id]));
@@ -144,6 +145,19 @@ fn force_or_the_loss_of_half_of_the_acceptors_breaks_a_term() {
         node.begin_term();
         assert!(node.fleet_state.cut_term().is_some() && !node.fleet_state.is_term_broken());
     }
+}
+
+#[test]
+fn a_halt_holds_only_in_its_term() {
+    let [mut node, ..] = in_term();
+    let bundle = node.fleet_state.last_bundle().unwrap();
+    let rows =
+        MigrationRows { stamp: bundle, settled: 0, deps: vec![bundle], effects: Bytes::new() };
+    let change = Migration { base: 0, change: "DROP TABLE t".into(), key: None, rows: Some(rows) };
+    let change = Decree::Migration(change.into());
+    assert!(node.fleet_state.is_halted_for(&change));
+    node.begin_term();
+    assert!(!node.fleet_state.is_halted_for(&change));
 }
 
 #[test]

@@ -9,6 +9,7 @@
 //!   point. So each node also has links that point to the file of its latest member.
 //! - A full mark grows with the fleet. So most commits write only its recent part, which is stored
 //!   separately.
+//! - An acceptor's [`Custody`] of its bundles lies apart too, and only the holder of the lock writes it.
 //! - A running node recreates the file if a cleaner removes it. A starting node removes marks that
 //!   have been unused for a month, since nothing else cleans up after a node that is gone.
 
@@ -16,7 +17,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use meshrow_core::consensus::Vote;
@@ -24,6 +25,7 @@ use meshrow_core::control::MemberInfo;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{MemberId, Micros, OriginId};
 use meshrow_core::replica::mark::{Assurance, Mark};
+use meshrow_core::term::{Bundle, Custody, Kept};
 use meshrow_core::txn::Txn;
 use rustix::process::geteuid;
 use rustix::time::{ClockId, clock_gettime};
@@ -32,6 +34,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::Directory;
 
 const SHARED_MEMORY: &str = "/dev/shm";
+/// Where the custody lies, within one page.
+const CUSTODY_AT: usize = RECENT_AT - 4096;
 /// Where the recent part lies. It is within one page, so no kill can cut its write short.
 const RECENT_AT: usize = 1 << 20;
 /// Where the id of the boot lies, which ends the file.
@@ -70,6 +74,7 @@ pub struct MarkFile {
     file: Option<File>,
     is_locked: bool,
     mark: Option<Mark>,
+    custody: Custody,
     /// The whole mark that this run last wrote, if a recent part may follow that.
     whole: Option<Sign>,
     /// The machine's uptime when the mark was last moved.
@@ -121,8 +126,10 @@ impl MarkFile {
             let is_locked = file.as_ref().is_some_and(|file| file.try_lock().is_ok());
             let mark = file.as_ref().filter(|_| is_locked).and_then(read);
             let moved_at = uptime().saturating_sub(mark.as_ref().map_or(0, |it| it.age));
-            let dir = dir.path().to_owned();
-            *self = Self { dir, member, file, is_locked, mark, moved_at, ..Self::default() };
+            let custody = file.as_ref().filter(|_| is_locked).and_then(read_custody);
+            let (dir, custody) = (dir.path().to_owned(), custody.unwrap_or_default());
+            *self =
+                Self { dir, member, file, is_locked, mark, custody, moved_at, ..Self::default() };
         }
         (self.origin, self.names, self.whole) = (origin, None, None);
         self.is_latest = self.mark.as_ref().map_or(was_latest, |it| it.is_reached_by(fleet_state));
@@ -179,6 +186,7 @@ impl MarkFile {
         if !self.file.as_ref().is_some_and(|it| it.metadata().is_ok_and(|it| it.nlink() > 0)) {
             (self.file, self.is_locked) = (open(&path, true).ok(), false);
             self.write();
+            self.write_custody();
         }
         // This fails if the name is there, whichever member it leads to.
         names.iter().for_each(|name| _ = symlink(&path, name));
@@ -189,6 +197,28 @@ impl MarkFile {
         let Some(mark) = &mut self.mark else { return };
         mark.note_vote(vote.for_mark());
         self.write();
+    }
+
+    /// Hands the `bundles` that were read from the disk to the run that has just begun.
+    pub fn keep(&mut self, bundles: Vec<Arc<Bundle>>, held: &FleetState) -> Kept {
+        let kept = self.custody.pass_to(self.origin, bundles, held.term(), |it| held.slot_of(it));
+        self.write_custody();
+        kept
+    }
+
+    /// The disk has synced every bundle up to this one.
+    pub fn note_bundle(&mut self, bundle: &Bundle) {
+        self.custody.note_saved(bundle);
+        self.write_custody();
+    }
+
+    fn write_custody(&self) {
+        let Some(file) = self.file.as_ref().filter(|_| self.is_locked) else { return };
+        let mut bytes = postcard::to_stdvec(&self.custody).expect("it always encodes");
+        bytes.extend(check_in_this_boot(&bytes));
+        if file.write_all_at(&bytes, CUSTODY_AT as u64).is_err() {
+            let _ = file.set_len(0);
+        }
     }
 
     fn write(&mut self) {
@@ -285,6 +315,17 @@ fn follow(link: &Path) -> Option<PathBuf> {
 
 fn read_path(path: &Path) -> Option<Mark> {
     read(&open(path, false).ok()?)
+}
+
+fn check_in_this_boot(bytes: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(bytes, xxh3_64(&BOOT_ID)).to_le_bytes()
+}
+
+fn read_custody(file: &File) -> Option<Custody> {
+    let mut page = vec![0; RECENT_AT - CUSTODY_AT];
+    let length = file.read_at(&mut page, CUSTODY_AT as u64).ok()?;
+    let (custody, rest) = postcard::take_from_bytes(&page[..length]).ok()?;
+    rest.starts_with(&check_in_this_boot(&page[..length - rest.len()])).then_some(custody)
 }
 
 /// A recent part counts only if it was written for this whole mark.

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use meshrow_api::{ApiError, Code};
 use meshrow_core::control::MigrationRows;
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::token::Token;
 use meshrow_schema::Change;
@@ -24,10 +25,19 @@ pub(super) struct Causes {
     pub rows: Option<MigrationRows>,
 }
 
+pub(super) fn no_rows(fleet_state: &FleetState) -> MigrationRows {
+    MigrationRows {
+        stamp: HlcTimestamp { time: fleet_state.clock() + 1, origin: OF_NO_ROWS },
+        settled: fleet_state.report().settled.max(fleet_state.prune_point()),
+        deps: Vec::new(),
+        effects: Default::default(),
+    }
+}
+
 impl Node {
-    /// Lists the change's dependencies: this node's own writes, or with `follows_all` every write
-    /// that it holds. They must be explicit, because another voter may be the one to publish the
-    /// decree.
+    /// Lists the change's dependencies: this node's own writes and the claims, or with `follows_all`
+    /// every write that it holds. They must be explicit, because another voter may be the one to
+    /// publish the decree.
     pub(super) async fn causes(
         &self,
         change: &Change,
@@ -36,21 +46,19 @@ impl Node {
         let member = self.0.engine.inspect(|running| running.member).await;
         let member = member.ok_or_else(|| self.not_ready())?;
         Ok(self.0.disk.with_fleet_state(|fleet_state| {
-            let deps =
+            let mut deps =
                 if follows_all { fleet_state.frontier() } else { fleet_state.frontier_of(member) };
+            // A run follows its member's earlier ones. Most voters have saved each bundle already.
+            let last = deps.iter().max().map(|it| Token { write: Some(*it), found: None });
+            if !follows_all {
+                deps.extend(fleet_state.frontier_of_claims());
+            }
             if deps.is_empty() || change.is_empty() {
                 return Causes::default();
             }
-            // A run follows its member's earlier ones.
-            let last = Token { write: deps.iter().max().copied(), found: None };
-            let rows = MigrationRows {
-                stamp: HlcTimestamp { time: fleet_state.clock() + 1, origin: OF_NO_ROWS },
-                settled: fleet_state.report().settled.max(fleet_state.prune_point()),
-                deps,
-                effects: Default::default(),
-            };
-            let token = if follows_all { fleet_state.position().into() } else { last };
-            Causes { token: Some(token), rows: Some(rows) }
+            let rows = MigrationRows { deps, ..no_rows(fleet_state) };
+            let token = last.map(|it| if follows_all { fleet_state.position().into() } else { it });
+            Causes { token, rows: Some(rows) }
         }))
     }
 

@@ -1,13 +1,14 @@
 //! Schema changes.
 //!
 //! `carry_out` has the steps: plan the change, wait until the voters hold the writes that it
-//! depends on, block this node's writes, and propose the decree. If another change passes first, it
-//! starts over.
+//! depends on, block this node's writes, halt the claims if it concerns their tables, and propose
+//! the decree. If another change passes first, it starts over.
 //!
 //! Every reply is true of the schema that the voters have agreed on, even if this node's copy is
 //! behind.
 
 mod causes;
+mod halt;
 mod plan;
 mod renewal;
 
@@ -15,8 +16,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, MigrationReply, StatementResult, WriteReply};
-use meshrow_core::consensus::Refusal;
+use meshrow_core::consensus::{Condition, Refusal};
 use meshrow_core::control::{Decree, Migration, MigrationKey, MigrationRows};
+use meshrow_core::fleet_state::FleetState;
 use meshrow_disk::{Draft, Stats, migration_key};
 use meshrow_schema::lexer::tokens;
 use meshrow_schema::{Catalog, Change};
@@ -147,9 +149,9 @@ impl Node {
         let (key, mut hold) = (order.key, FIRST_HOLD);
         let (schema_number, mut reply) = loop {
             let began = Instant::now();
-            let (base, change) = match cancel.unless(self.plan(&order)).await?? {
+            let (base, change, halts) = match cancel.unless(self.plan(&order)).await?? {
                 Plan::Repeated(schema_number) => break (schema_number, WriteReply::default()),
-                Plan::Change { base, change } => (base, change),
+                Plan::Change { base, change, halts } => (base, change, halts),
             };
             order.excuse(began);
             let notes = change.notes.clone();
@@ -172,6 +174,9 @@ impl Node {
                 let causes = self.causes(&change, follows_all).await?;
                 let began = Instant::now();
                 self.await_voters(&causes, &order).await?;
+                if halts {
+                    self.await_leader(&order).await?;
+                }
                 order.excuse(began);
                 Ok::<_, ApiError>(causes)
             };
@@ -195,19 +200,26 @@ impl Node {
             let latest = self.causes(&change, follows_all).await?;
             let is_held = latest.token == causes.token
                 || cancel.unless(self.reach_voters(&latest, offer_by)).await?;
-            let outcome = if is_held {
+            let mut rows = rows.or(latest.rows);
+            let is_ready = is_held
+                && (!halts || cancel.unless(self.halt_claims(base, offer_by, &mut rows)).await?);
+            let outcome = if is_ready {
                 let began = Instant::now();
                 let vote = async {
                     // The barricade has been saved meanwhile.
                     order.excuse(began);
-                    self.vote(&order, base, &change, rows.or(latest.rows), offer_by).await
+                    self.vote(&order, base, &change, (rows, halts), offer_by).await
                 };
                 behind(barricade, base, vote).await?
             } else {
                 Err(Refusal::Busy)
             };
             match outcome {
-                Err(Refusal::Stale) => order.check_time()?,
+                Err(Refusal::Stale) => {
+                    order.check_time()?;
+                    // The halt may have ended before the vote.
+                    hold *= 1 + u32::from(halts);
+                }
                 Err(Refusal::Busy | Refusal::NoMajority { .. })
                     if Instant::now() < order.deadline =>
                 {
@@ -342,14 +354,18 @@ impl Node {
         order: &Order,
         base: u64,
         change: &Change,
-        rows: Option<MigrationRows>,
+        (rows, halts): (Option<MigrationRows>, bool),
         offer_by: Instant,
     ) -> Result<u64, Refusal> {
         let change = if change.is_empty() { Default::default() } else { change.encode().into() };
         let decree = Decree::Migration(Box::new(Migration { base, change, key: order.key, rows }));
         let [patience, left] =
             [offer_by, order.deadline].map(|at| at.saturating_duration_since(Instant::now()));
-        self.0.engine.propose_promptly(decree, patience, left, order.outwaits_disks).await
+        let condition: Condition = if halts { FleetState::is_halted_for } else { |_, _| true };
+        self.0
+            .engine
+            .propose_promptly(decree, condition, patience, left, order.outwaits_disks)
+            .await
     }
 }
 

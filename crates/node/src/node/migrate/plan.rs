@@ -18,6 +18,8 @@ pub(super) enum Plan {
     Change {
         base: u64,
         change: Change,
+        /// Whether the leader of the linearizable tables must halt for it.
+        halts: bool,
     },
 }
 
@@ -78,10 +80,11 @@ impl Node {
         // The client was told that its DDL had run, so what only a newer schema refuses is a conflict.
         let is_rerun =
             order.ran_on.as_ref().is_some_and(|it| it.catalog().version != catalog.version);
-        let mut change = plan(catalog, order).await.map_err(|error| match error.code {
+        let planned = plan(catalog, order).await.map_err(|error| match error.code {
             Code::BadSql if is_rerun => changed(),
             _ => error,
-        })?;
+        });
+        let (mut change, concerns_claims) = planned?;
         if change.redefines_tables() && !self.0.disk.with_fleet_state(FleetState::has_format_4) {
             let error = "nothing changed: changing a column or dropping a CHECK needs the fleet's \
                          format 4. First start every member on this release, or retire it";
@@ -93,7 +96,8 @@ impl Node {
             return Err(ApiError::new(Code::Conflict, error));
         }
         change.nonce = fastrand::u64(..);
-        Ok(Plan::Change { base, change })
+        let halts = concerns_claims && self.0.disk.with_fleet_state(FleetState::has_format_7);
+        Ok(Plan::Change { base, change, halts })
     }
 
     /// Resolves once a migration with this key has reached the node, so that its repeat can stop waiting.
@@ -106,11 +110,14 @@ impl Node {
     }
 }
 
-async fn plan(catalog: Catalog, order: &Order) -> Result<Change, ApiError> {
+/// Also says whether it concerns a linearizable table.
+async fn plan(catalog: Catalog, order: &Order) -> Result<(Change, bool), ApiError> {
     let (ddl, renews) = (order.ddl.clone(), order.renews);
     plan_with(catalog, ddl.iter().map(String::len).sum(), move |catalog| {
         let renewal = if renews { Change::renewal(catalog)? } else { None };
-        renewal.map_or_else(|| meshrow_schema::plan(catalog, &ddl), Ok)
+        let change = renewal.map_or_else(|| meshrow_schema::plan(catalog, &ddl), Ok)?;
+        let concerns_claims = change.concerns_claims(catalog);
+        Ok((change, concerns_claims))
     })
     .await
 }

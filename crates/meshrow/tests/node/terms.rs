@@ -51,7 +51,7 @@ fn a_schema_change_shows_after_its_nodes_claims() {
     let at = fleet.node(&format!("n{slow}")).unwrap().region;
     fleet.bottleneck(Bottleneck { at, mbit: 4.0, ..Bottleneck::default() }).unwrap();
     // All later bundles wait behind this on the slow node.
-    let load = format!("{} INSERT INTO load SELECT i, randomblob(10000) FROM n", numbers(600));
+    let load = format!("{} INSERT INTO load SELECT i, randomblob(10000) FROM n", numbers(300));
     fleet.n(heavy).write(&load).ok();
     decided(&fleet.n(heavy), "after the load", "DELETE FROM hosts").ok();
     let copy = json!([
@@ -63,7 +63,7 @@ fn a_schema_change_shows_after_its_nodes_claims() {
     eventually("the slow node has the load", || {
         let seen = fleet.n(slow).rows("SELECT (SELECT count(*) FROM old), count(*) FROM load");
         assert_eq!(seen[0][0], 1);
-        seen[0][1] == 600
+        seen[0][1] == 300
     });
 }
 

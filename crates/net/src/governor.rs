@@ -2,7 +2,9 @@
 //!
 //! TCP finds a link's rate by filling its queue, and small writes would wait or be lost there. So
 //! while bulk flows between regions, the path's datagram session [measures that queue](crate::datagram), and the
-//! connection is slowed whenever it is over [`TARGET`].
+//! connection is slowed whenever it is over [`TARGET`]. But a delay may be someone else's
+//! queue, or the path's own. So if cutting the rate does not end it, the connection all but stops, and
+//! listens. Whatever delay is left then is excused.
 //!
 //! On a lossy path TCP may stall by chance, and a new connection is hard to make. So when one is stuck,
 //! datagrams measure the loss, and it gets more time if there is some and yet they get through.
@@ -20,16 +22,32 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{Address, Shared, datagram::Sounding, kernel::Connection, outbound, pace::Pace};
+use crate::{
+    Address, Shared,
+    datagram::Sounding,
+    kernel::Connection,
+    least::Least,
+    outbound,
+    pace::{FLOOR, Pace},
+};
 
 /// The longest queue that bulk may keep.
 const TARGET: Duration = Duration::from_millis(25);
 const TICK: Duration = Duration::from_millis(20);
 /// A change of rate shows after a round trip and this long.
 const SETTLING: Duration = Duration::from_millis(50);
-/// A queue that outlasts this long at the lowest rate is someone else's. Bulk then keeps its own
-/// above that one, or a single greedy flow would starve a node that is catching up.
-const STARVED: Duration = Duration::from_secs(3);
+/// The governor listens once the rate is the lowest, or once it is this fraction of what the path has
+/// carried, and the delay has gone and come back this often on the way down.
+const STARVED: (f64, u32) = (8.0, 4);
+/// It then leaves its own queue the first of these times to drain, and listens until the second.
+const LISTENING: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3));
+/// A delay wanders if it rises by this much in one or two of these times. Other governed flows, which
+/// would give way, fill a queue far more slowly.
+const JUMP: (Duration, Duration) = (Duration::from_millis(15), Duration::from_millis(40));
+/// It must do so this often while the governor listens, since a flow that starts does so once.
+const JUMPS: u32 = 4;
+/// A wandering delay is excused until it has not jumped for this long.
+const WANDER_LIFE: Duration = Duration::from_secs(3);
 /// A connection is stuck after this fraction of the time that would end it.
 const STUCK: u32 = 6;
 /// On a lossy path it gets this many times that time.
@@ -123,14 +141,30 @@ struct Governor {
     round: (Instant, u64),
     /// The last round's bytes a second.
     carried: Option<f64>,
+    /// The most of those since it last listened.
+    most_carried: f64,
+    /// The cuts that have followed an empty queue, since the rate was near that most.
+    relapses: u32,
+    was_empty: bool,
     /// The longest queue in this round.
     longest: Duration,
     may_cut_at: Instant,
     /// The part of the queue that others keep.
     standing: Duration,
-    /// Since when the rate has been the lowest, and the shortest queue since.
-    starved: Option<(Instant, Duration)>,
-    sounded_at: Instant,
+    /// How far the delay rises above that without bulk.
+    wander: Duration,
+    recent: Least<Duration>,
+    jumped_at: Instant,
+    listening: Option<Listening>,
+    sounded: (Instant, Option<Duration>),
+}
+
+struct Listening {
+    since: Instant,
+    pace_before: Pace,
+    /// The shortest and the longest delay.
+    heard: Option<(Duration, Duration)>,
+    jumps: u32,
 }
 
 impl Governor {
@@ -139,34 +173,55 @@ impl Governor {
             pace: Pace::default(),
             round: (now, 0),
             carried: None,
+            most_carried: 0.0,
+            relapses: 0,
+            was_empty: false,
             longest: Duration::ZERO,
             may_cut_at: now,
             standing: Duration::ZERO,
-            starved: None,
-            sounded_at: now,
+            wander: Duration::ZERO,
+            recent: Least::over(JUMP.1),
+            jumped_at: now,
+            listening: None,
+            sounded: (now, None),
         }
     }
 
     /// Bytes flow again. A pause says nothing of the path's rate.
     fn resume(&mut self, bytes: u64, now: Instant) {
-        if now > self.sounded_at + 10 * TICK {
+        if now > self.sounded.0 + 10 * TICK {
             self.round = (now, bytes);
             self.pace.ease(0.0, now);
         }
     }
 
     fn on_sounding(&mut self, Sounding { queue, round_trip }: Sounding, bytes: u64, now: Instant) {
-        let starved = self.starved.unwrap_or((now, queue));
-        self.starved = self.pace.is_at_floor().then_some((starved.0, starved.1.min(queue)));
-        if let Some((_, least)) = self.starved.take_if(|(since, _)| now >= *since + STARVED) {
-            self.standing = least;
+        let (last_at, last_round_trip) =
+            std::mem::replace(&mut self.sounded, (now, Some(round_trip)));
+        if queue - self.recent.add(queue, now) > JUMP.0 {
+            let is_new = std::mem::replace(&mut self.jumped_at, now) < last_at;
+            self.listening
+                .iter_mut()
+                .for_each(|it| it.jumps += u32::from(is_new && it.heard.is_some()));
+        } else if now > self.jumped_at + WANDER_LIFE {
+            self.wander = Duration::ZERO;
         }
-        (self.standing, self.sounded_at) = (self.standing.min(queue), now);
-        let (own, length) = (queue - self.standing, round_trip + queue + SETTLING);
+        if last_round_trip.is_some_and(|last| round_trip > last + 4 * TARGET) {
+            // The delay was that of a longer route, of which nothing is known yet.
+            *self = Governor { round: (now, bytes), sounded: self.sounded, ..Governor::new(now) };
+            return;
+        } else if self.listening.is_some() {
+            return self.listen(queue, bytes, now);
+        }
+        self.standing = self.standing.min(queue);
+        let own = queue.saturating_sub(self.standing + self.wander);
+        let length = round_trip + queue + SETTLING;
         self.longest = self.longest.max(own);
+        self.was_empty |= own < TARGET / 2;
         if now >= self.round.0 + length {
             let (began, before) = std::mem::replace(&mut self.round, (now, bytes));
             let carried = (bytes - before) as f64 / (now - began).as_secs_f64();
+            self.most_carried = self.most_carried.max(carried.min(self.carried.unwrap_or(carried)));
             // Loss holds back TCP's count for a while, and then it jumps.
             self.carried =
                 Some(self.carried.map_or(carried, |last| carried.max((last + carried) / 2.0)));
@@ -177,7 +232,36 @@ impl Governor {
         if let Some(carried) = self.carried.filter(|_| own > TARGET && now >= self.may_cut_at) {
             self.pace.cut(carried, (1.0 - own.div_duration_f64(length)).clamp(0.5, 0.9), now);
             self.may_cut_at = now + length;
+            let rate = self.pace.rate().unwrap_or(carried);
+            let relapse = u32::from(std::mem::take(&mut self.was_empty));
+            self.relapses =
+                if 2.0 * rate > self.most_carried { 0 } else { self.relapses + relapse };
+            if rate <= FLOOR || rate * STARVED.0 <= self.most_carried && self.relapses >= STARVED.1
+            {
+                self.listening =
+                    Some(Listening { since: now, pace_before: self.pace, heard: None, jumps: 0 });
+                self.pace.cut(0.0, 0.0, now);
+            }
         }
+    }
+
+    fn listen(&mut self, queue: Duration, bytes: u64, now: Instant) {
+        let Some(it) = self.listening.as_mut().filter(|it| now >= it.since + LISTENING.0) else {
+            return;
+        };
+        let (shortest, longest) = it.heard.get_or_insert((queue, queue));
+        (*shortest, *longest) = (queue.min(*shortest), queue.max(*longest));
+        if now < it.since + LISTENING.1 {
+            return;
+        }
+        let has_jumped = it.jumps >= JUMPS;
+        let wander = if has_jumped { *longest - *shortest } else { Duration::ZERO };
+        (self.standing, self.wander) = (*shortest, wander.max(self.wander));
+        (self.pace, self.most_carried) = (it.pace_before, 0.0);
+        if has_jumped {
+            self.pace.hurry();
+        }
+        (self.listening, self.round) = (None, (now, bytes));
     }
 }
 
@@ -187,23 +271,44 @@ mod tests {
 
     use super::*;
 
-    /// Some flows share a link that has this many bytes a second left for them, over a round trip
-    /// of 150 ms, behind a queue of 200 ms of which others keep `standing`. Returns the share of the
-    /// room that they use from 10 s to 40, and the longest queue that they add then.
-    fn run(flows: usize, room: f64, standing: f64) -> (f64, f64) {
-        let (start, round_trip) = (Instant::now(), Duration::from_millis(150));
-        let mut flows: Vec<_> = (0..flows).map(|_| (Governor::new(start), 0.0)).collect();
-        let (mut seen, mut queue) = (VecDeque::from([standing; 8]), standing);
+    const MILLI: Duration = Duration::from_millis(1);
+
+    /// A link that has this many bytes a second left for bulk, behind a queue of 200 ms.
+    #[derive(Clone, Copy)]
+    struct Link {
+        room: f64,
+        /// The seconds of that queue which others keep.
+        standing: f64,
+        /// Its delay has an extra of up to this many seconds, which is drawn anew after so many ticks.
+        jitter: (f64, u32),
+    }
+
+    fn link(room: f64) -> Link {
+        Link { room, standing: 0.0, jitter: (0.0, 1) }
+    }
+
+    /// Each flow has a round trip and a first tick. Returns the share of the room that they use from
+    /// 10 s to 40, and the longest queue that they add then.
+    fn run(flows: &[(Duration, u32)], Link { room, standing, jitter }: Link) -> (f64, f64) {
+        let (start, mut rng) = (Instant::now(), fastrand::Rng::with_seed(meshrow_seeds::seed(0)));
+        let mut flows = Vec::from_iter(
+            flows
+                .iter()
+                .map(|&(trip, first)| (Governor::new(start + first * TICK), 0.0, trip, first)),
+        );
+        let (mut seen, mut queue, mut extra) = (VecDeque::from([standing; 20]), standing, 0.0);
         let (mut used, mut longest, step) = (0.0, 0.0f64, TICK.as_secs_f64());
         for tick in 0..2000 {
             let rate = |it: &Governor| it.pace.rate().unwrap_or(f64::MAX).min(1.25 * room);
-            let offered: f64 = flows.iter().map(|(it, _)| rate(it)).sum();
+            let offered: f64 = flows.iter().filter(|it| tick >= it.3).map(|it| rate(&it.0)).sum();
             queue = (queue + (offered / room - 1.0) * step).clamp(standing, 0.2);
-            seen.push_back(queue);
-            let sounding =
-                Sounding { queue: Duration::from_secs_f64(seen.pop_front().unwrap()), round_trip };
+            extra = if tick % jitter.1 == 0 { jitter.0 * rng.f64() } else { extra };
+            seen.push_front(queue + extra);
             let passed = if queue > standing { room } else { offered };
-            for (governor, bytes) in &mut flows {
+            for (governor, bytes, round_trip, _) in flows.iter_mut().filter(|it| tick >= it.3) {
+                let queue = seen[round_trip.div_duration_f64(TICK).ceil() as usize];
+                let sounding =
+                    Sounding { queue: Duration::from_secs_f64(queue), round_trip: *round_trip };
                 *bytes += rate(governor) / offered * passed * step;
                 governor.on_sounding(sounding, *bytes as u64, start + tick * TICK);
             }
@@ -214,17 +319,53 @@ mod tests {
         (used, longest)
     }
 
+    const FLOW: (Duration, u32) = (Duration::from_millis(150), 0);
+
     #[test]
     fn bulk_takes_most_of_a_links_room_and_keeps_its_queue_short() {
         for (flows, room) in [(1, 200e3), (1, 30e6), (3, 700e3), (20, 5e6)] {
-            let (used, longest) = run(flows, room, 0.0);
+            let (used, longest) = run(&vec![FLOW; flows], link(room));
+            assert!(used > 0.8 && longest < 0.07, "{flows} in {room}: {used}, {longest} s");
+        }
+    }
+
+    #[test]
+    fn flows_from_near_and_far_do_not_take_each_others_queue_for_the_paths_own() {
+        for (flows, room) in [
+            (2, 700e3),
+            (2, 5e6),
+            (3, 1e6),
+            (3, 10e6),
+            (5, 2e6),
+            (5, 20e6),
+            (12, 5e6),
+            (12, 50e6),
+            (4, 400e3),
+            (8, 1e6),
+            (8, 8e6),
+            (6, 3e6),
+            (6, 30e6),
+            (20, 10e6),
+        ] {
+            let all = Vec::from_iter((0..flows).map(|it| ((20 + it * 130 % 270) * MILLI, it * 20)));
+            let (used, longest) = run(&all, link(room));
             assert!(used > 0.8 && longest < 0.07, "{flows} in {room}: {used}, {longest} s");
         }
     }
 
     #[test]
     fn a_queue_that_others_keep_does_not_starve_bulk() {
-        let (used, longest) = run(1, 500e3, 0.08);
+        let (used, longest) = run(&[FLOW], Link { standing: 0.08, ..link(500e3) });
         assert!(used > 0.6 && longest < 0.07, "{used}, {longest} s");
+    }
+
+    #[test]
+    fn a_delay_that_wanders_does_not_starve_bulk() {
+        for jitter in [0.03, 0.06, 0.12].into_iter().flat_map(|extra| [(extra, 1), (extra, 3)]) {
+            for (trip, flows) in [(20, 1), (90, 1), (250, 1), (90, 4)] {
+                let (used, _) = run(&vec![(trip * MILLI, 0); flows], Link { jitter, ..link(6e6) });
+                assert!(used > 0.5, "{jitter:?}, {flows} over {trip} ms: {used}");
+            }
+        }
     }
 }

@@ -16,6 +16,7 @@ mod inbound;
 mod inbox;
 mod kernel;
 mod key;
+mod least;
 mod log_limit;
 mod names;
 mod narrow;

@@ -16,7 +16,7 @@ const STEP: f64 = 1500.0;
 /// A limit ends once the path has been clear for this long.
 const MEMORY: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Pace {
     /// The rate, and when it was last cut.
     limit: Option<(f64, Instant)>,
@@ -29,14 +29,15 @@ impl Pace {
         self.limit.map(|(rate, _)| rate)
     }
 
-    pub fn is_at_floor(&self) -> bool {
-        self.rate().is_some_and(|rate| rate <= FLOOR)
-    }
-
     /// Goes down to this share of what the path has been carrying.
     pub fn cut(&mut self, carried: f64, share: f64, now: Instant) {
         let rate = self.rate().map_or(carried, |rate| rate.min(carried));
         (self.limit, self.clear_rounds) = (Some((FLOOR.max(rate * share), now)), 0);
+    }
+
+    /// The cuts were needless, so the rate grows by half in each round until the next.
+    pub fn hurry(&mut self) {
+        self.clear_rounds = (0.5 / ACCELERATION) as u32;
     }
 
     /// A round has passed without trouble. A limit that was hardly used proves nothing, and stays.

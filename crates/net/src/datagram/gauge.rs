@@ -53,6 +53,8 @@ pub(super) struct Sample {
     pub lost: i64,
     pub bytes: usize,
     pub queue: Duration,
+    /// A long delay has lately been put down to the route, and is no part of `queue`.
+    pub is_on_detour: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -80,6 +82,7 @@ pub(super) struct Gauge {
     /// Of the datagrams that met no queue.
     unqueued: Loss,
     queue: Duration,
+    is_on_detour: bool,
     reported_at: Instant,
     queued_until: Instant,
     lossy_until: Instant,
@@ -100,6 +103,7 @@ impl Gauge {
             all: Loss::default(),
             unqueued: Loss::default(),
             queue: Duration::ZERO,
+            is_on_detour: false,
             reported_at: now,
             queued_until: now.checked_sub(CLEARING).unwrap_or(now),
             lossy_until: now,
@@ -114,8 +118,12 @@ impl Gauge {
 
     pub fn add(&mut self, sample: Sample, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.reported_at, now);
-        let has_queued =
-            std::mem::replace(&mut self.queue, sample.queue).max(sample.queue) >= QUEUED;
+        if !std::mem::replace(&mut self.is_on_detour, sample.is_on_detour) && sample.is_on_detour {
+            self.take_back_cuts();
+        }
+        // Loss on a detour may yet show that it is a full link.
+        let has_queued = sample.is_on_detour
+            | (std::mem::replace(&mut self.queue, sample.queue).max(sample.queue) >= QUEUED);
         if sample.queue >= QUEUED {
             self.queued_until = now + QUEUE_LIFE;
         }
@@ -134,6 +142,7 @@ impl Gauge {
             lost: sums.lost + sample.lost,
             bytes: sums.bytes + sample.bytes,
             queue: sums.queue.min(sample.queue),
+            ..sample
         });
         self.round.1 = Some(sums);
         if now >= self.round.0 + ROUND.0 && sums.sent >= ROUND.1 {
@@ -162,9 +171,8 @@ impl Gauge {
             && !self.is_overwhelmed(now)
             && self.before_cuts.is_some_and(is_in_vain)
         {
-            (self.unqueued, self.pace) = (self.all, Pace::default());
-            (self.strained_rounds, self.before_cuts) = (0, None);
-            return;
+            self.unqueued = self.all;
+            return self.take_back_cuts();
         }
         self.strained_rounds += 1;
         // A stream that is below the lowest rate has nothing to give up.
@@ -175,6 +183,15 @@ impl Gauge {
             self.before_cuts.get_or_insert((carried, loss));
             self.pace.cut(carried, 0.9, now);
         }
+    }
+
+    fn take_back_cuts(&mut self) {
+        (self.pace, self.strained_rounds, self.before_cuts) = (Pace::default(), 0, None);
+    }
+
+    /// Whether it loses more than it does without a queue.
+    pub fn is_overflowing(&self) -> bool {
+        self.all.rate() > 1.5 * self.own_loss() + LOSSY.0
     }
 
     /// Whether more is being sent than the path has been seen to deliver. Loss then needs no queue to

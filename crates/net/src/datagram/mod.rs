@@ -29,7 +29,6 @@
 
 mod gauge;
 mod kept;
-mod least;
 mod packet;
 mod parts;
 mod receiving;

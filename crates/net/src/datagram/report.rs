@@ -9,10 +9,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{
-    least::Least,
-    packet::{STAMP_RANGE, Seen},
-};
+use super::packet::{STAMP_RANGE, Seen};
+use crate::least::Least;
 
 /// How many numbers below its own a report covers.
 const COVERED: u64 = 256;

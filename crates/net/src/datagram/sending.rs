@@ -221,6 +221,9 @@ impl Sending {
         self.is_stamped = report.queue.is_some();
         let Some(sample) = self.window.on_report(&report, now) else { return Some(()) };
         self.gauge.add(sample, now);
+        if self.gauge.is_overflowing() {
+            self.window.baseline.prove_queue();
+        }
         self.is_clear = self.is_far.then(|| self.is_stamped && self.gauge.is_clear(now));
         let is_lossy = self.is_stamped && self.gauge.is_lossy();
         if !std::mem::replace(&mut self.window.is_lossy, is_lossy) && is_lossy {

@@ -261,6 +261,22 @@ fn spare_copies_give_way_while_another_flow_keeps_a_queue_and_small_writes_do_no
 }
 
 #[test]
+fn a_route_that_becomes_longer_is_no_full_link() {
+    for (detour, rate) in [(150, 100.0), (250, 100.0), (250, 300.0), (600, 40.0)] {
+        let longer = |percent| -> Link {
+            let mut loss = lossy(percent);
+            Box::new(move |now, bytes| loss(now, bytes).and(Some(detour * MILLI)))
+        };
+        for percent in [0, 1] {
+            let outcome = run_one(writes(rate, 600), 45 * MILLI, longer(percent), longer(0));
+            let (case, usual) = (format!("{detour} ms, {rate}, {percent}%"), outcome.within(0.9));
+            assert_eq!(usual, (45 + detour) * MILLI, "{case}");
+            assert!(outcome.clear > 20_000, "{case}: clear for {} ms", outcome.clear);
+        }
+    }
+}
+
+#[test]
 fn a_blocked_path_shuts_and_opens_again_when_it_heals() {
     let diverted = |from, to| {
         let link = move |now: Duration, _| (!(from..to).contains(&now.as_secs())).then_some(MILLI);

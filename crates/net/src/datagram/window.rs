@@ -2,11 +2,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use meshrow_baseline::Baseline;
 use tokio::time::Instant;
 
 use super::{
     gauge::Sample,
-    least::Least,
     report::{BASE_LIFE, REPORT_GAP, Report},
 };
 
@@ -65,7 +65,9 @@ pub(super) struct Window {
     /// Whether a frame since the last probe was longer than [`SHORT`].
     has_sent_long: bool,
     probe_gap: Duration,
-    round_trip: Least<Duration>,
+    /// Its times count from `began`.
+    pub baseline: Baseline,
+    began: Instant,
     /// The datagrams that had been sent at the last report, and those that had not been lost.
     reported: (u64, u32),
     /// The missing ones that may yet come, and when they left.
@@ -91,7 +93,8 @@ impl Window {
             unanswered_probes: 0,
             has_sent_long: false,
             probe_gap: Duration::ZERO,
-            round_trip: Least::over(BASE_LIFE),
+            baseline: Baseline::with_life(BASE_LIFE.as_micros() as u64),
+            began: now,
             reported: (0, 0),
             overtaken: Vec::new(),
             is_lossy: false,
@@ -110,7 +113,7 @@ impl Window {
 
     /// That of an empty path.
     pub fn round_trip(&self) -> Duration {
-        self.round_trip.get().unwrap_or_default()
+        Duration::from_micros(self.baseline.get().unwrap_or_default())
     }
 
     /// Whether a frame should go by TCP as well. The path may be bad for every packet, and then
@@ -224,17 +227,22 @@ impl Window {
         self.overtaken.retain(may_come);
         self.overtaken.extend(numbers.zip(self.flights.iter().map(|it| it.at)).filter(may_come));
         let received = report.received.wrapping_add(self.overtaken.len() as u32);
+        // A sender that waits for its window keeps a queue level, and drops nothing.
+        if 4 * self.used > 3 * SIZE {
+            self.baseline.suspect_queue();
+        }
         let bytes = (0..landed).filter_map(|_| self.land()).map(|it| usize::from(it.bytes)).sum();
         self.silent_since = (self.last_ask.0 > report.number).then_some(now);
         self.is_overdue = false;
-        let took = now.saturating_duration_since(sent_at);
+        let since = |then| now.saturating_duration_since(then).as_micros() as u64;
         // The receiver's figure leaves out the way back, but a jump of either clock could mislead it.
-        let both_ways = took - self.round_trip.add(took, now);
+        let both_ways = Duration::from_micros(self.baseline.add(since(self.began), since(sent_at)));
         let queue = report.queue.map_or(both_ways, |queue| queue.min(both_ways));
         let last = std::mem::replace(&mut self.reported, (report.number + 1, received));
         let sent = self.reported.0 - last.0;
         let lost = sent as i64 - i64::from(received.wrapping_sub(last.1) as i32);
-        was_open.then_some(Sample { sent, lost: lost.max(-(THIN as i64)), bytes, queue })
+        let (lost, is_on_detour) = (lost.max(-(THIN as i64)), self.baseline.is_raised());
+        was_open.then_some(Sample { sent, lost, bytes, queue, is_on_detour })
     }
 
     fn patience(&self) -> Duration {

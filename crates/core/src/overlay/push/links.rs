@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use super::abroad::UPLINK;
 use super::mending::{Receiving, Sending};
 use super::message::{Batch, Duty, Message, Offer, PLANES, Plane, fits_datagrams, is_bulk, size};
-use super::room::{JAMMED, QUEUED, RegionKey, Room, Rooms, Ways};
+use super::room::{JAMMED, QUEUED, Quickest, RegionKey, Room, Rooms, Ways};
 use super::trust::Trust;
 use super::uplink::Uplink;
 use super::weights::{Weights, divide};
@@ -113,7 +113,7 @@ struct Link<T> {
     round_trip: Option<Micros>,
     /// The most that an answer has lately taken beyond `round_trip`.
     jitter: Micros,
-    quickest: Micros,
+    quickest: Quickest,
     /// What the last answer took beyond that.
     last_queue: Micros,
     ways: Ways,
@@ -155,7 +155,7 @@ impl<T> Default for Link<T> {
             round_trip: None,
             jitter: 0,
             tick_millis: 0,
-            quickest: Micros::MAX,
+            quickest: Quickest::default(),
             last_queue: 0,
             ways: Ways::default(),
             trust: Trust::default(),
@@ -542,9 +542,13 @@ impl<T: Clone> Links<T> {
             return;
         }
         link.answered_up_to = asked_at;
-        // What a full link does not drop, it delays.
-        let on_path = if now < link.clear_until { sample.min(link.quickest) } else { sample };
-        let is_late = on_path > link.quickest.saturating_add(QUEUED);
+        // What a full link does not drop, it delays. Inside a region, a route is never much longer.
+        if link.near || self.rooms.any(link.ways, |it| it.overflows(now)) {
+            link.quickest.0.prove_queue();
+        }
+        let (extra, is_path_clear) = (link.quickest.0.add(now, sample), now < link.clear_until);
+        let queue = if is_path_clear { 0 } else { extra };
+        let is_late = queue > QUEUED;
         // A peer that only stood still answers the earliest asks first, and a full link loses asks too.
         let lost_asks = link.asks.iter().take_while(|at| **at < asked_at).count();
         let was_out = link.doubted
@@ -561,14 +565,12 @@ impl<T: Clone> Links<T> {
             self.rooms.each(link.ways, |room| room.on_return(now));
         }
         self.rooms.each(link.ways, |room| {
-            room.on_answer(now, on_path);
+            room.on_answer(now, sample, is_path_clear);
             room.on_progress(now, is_behind);
         });
-        link.quickest = link.quickest.min(sample);
-        let queue = on_path - link.quickest;
         (link.answered, link.doubted, link.awaited, link.offer) = (true, false, None, offer);
         link.tick_millis = tick_millis;
-        link.late_since = link.late_since.or(Some(now)).filter(|_| queue > QUEUED);
+        link.late_since = link.late_since.or(Some(now)).filter(|_| is_late);
         (link.unanswered_since, link.is_missed, link.is_needed) = (None, false, false);
         // One late answer may be to an ask that was lost, and sent again.
         if std::mem::replace(&mut link.last_queue, queue).min(queue) > JAMMED {

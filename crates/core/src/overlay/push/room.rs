@@ -5,6 +5,7 @@
 //! `journal/full-links.md` has what other rules gave.
 
 use foldhash::HashMap;
+use meshrow_baseline::Baseline;
 
 use super::message::{PLANES, Plane};
 use crate::ids::{MILLI, Micros, SECOND};
@@ -19,8 +20,6 @@ const STANDING: Micros = 35 * MILLI;
 const YIELDED: (Micros, Micros) = (15 * MILLI, 400 * MILLI);
 /// A link is jammed while answers take this much longer than the quickest, or do not come.
 pub const JAMMED: Micros = 250 * MILLI;
-/// The quickest answer counts for one or two of these, since a route may become longer.
-const EPOCH: Micros = 300 * SECOND;
 /// How long spare copies stay away after the first queue, the second, and so on. They then return
 /// over twice that time, so that the next queue grows slowly.
 const PAUSES: [Micros; 4] = [2 * SECOND, 8 * SECOND, 32 * SECOND, 64 * SECOND];
@@ -53,6 +52,15 @@ const SETTLING: Micros = SECOND;
 const CONGESTED: Micros = 2 * SECOND;
 /// Pulls take about this long to bring what it has cost.
 const FULL: Micros = 10 * SECOND;
+
+/// What a link's answers take when it is empty.
+pub struct Quickest(pub Baseline);
+
+impl Default for Quickest {
+    fn default() -> Self {
+        Self(Baseline::with_life(300 * SECOND))
+    }
+}
 
 /// Stands for a region's name.
 pub type RegionKey = u64;
@@ -92,8 +100,7 @@ impl Rooms {
 
 #[derive(Default)]
 pub struct Room {
-    /// The quickest answers of this epoch and the last, and when this one ends.
-    quickest: ([Option<Micros>; 2], Micros),
+    quickest: Quickest,
     answered_at: Micros,
     settles_at: Micros,
     late_since: Option<Micros>,
@@ -136,20 +143,20 @@ impl Room {
     pub fn on_missed(&mut self, now: Micros, count: usize, round_trip: Option<Micros>) {
         self.sample.1 += count as u32;
         self.dropped_at = Some(now).filter(|_| count > 0).or(self.dropped_at);
-        round_trip.into_iter().for_each(|it| self.on_answer(now, it));
+        round_trip.into_iter().for_each(|it| self.on_answer(now, it, false));
     }
 
-    pub fn on_answer(&mut self, now: Micros, round_trip: Micros) {
+    /// If the transport finds the path clear, the answer has not waited there, however long it took.
+    pub fn on_answer(&mut self, now: Micros, round_trip: Micros, is_path_clear: bool) {
         if now < self.settles_at {
             self.sample = (0, 0);
             return;
         }
-        let ([this, last], ends) = &mut self.quickest;
-        if now >= *ends {
-            (*last, *ends) = (this.take(), now + EPOCH);
+        if self.is_losing {
+            self.quickest.0.prove_queue();
         }
-        let this = *this.insert(this.map_or(round_trip, |it| it.min(round_trip)));
-        let queue = round_trip - last.map_or(this, |it| it.min(this));
+        let extra = self.quickest.0.add(now, round_trip);
+        let queue = if is_path_clear { 0 } else { extra };
         self.late_since = self.late_since.or(Some(now)).filter(|_| queue > QUEUED);
 
         self.lift_lapsed_limit(now);
@@ -300,15 +307,18 @@ mod tests {
     /// Gives an answer each 50 ms of a span, which has waited for so long.
     fn answer(room: &mut Room, span: std::ops::Range<Micros>, queue: Micros, is_behind: bool) {
         for now in span.step_by(50 * MILLI as usize) {
-            room.on_answer(now, ROUND_TRIP + queue);
+            room.on_answer(now, ROUND_TRIP + queue, false);
             room.on_progress(now, is_behind);
         }
     }
 
+    /// Its queue is over a second, and grows.
     fn jammed_until(end: Micros) -> Room {
         let mut room = Room::default();
         answer(&mut room, 0..SECOND, 0, false);
-        answer(&mut room, SECOND..end, SECOND, false);
+        for now in (SECOND..end).step_by(50 * MILLI as usize) {
+            answer(&mut room, now..now + 1, SECOND + now / 50, false);
+        }
         room
     }
 
@@ -318,7 +328,7 @@ mod tests {
         answer(&mut room, 0..SECOND, 0, false);
         [900, 500, 100]
             .into_iter()
-            .for_each(|it| room.on_answer(2 * SECOND, ROUND_TRIP + it * MILLI));
+            .for_each(|it| room.on_answer(2 * SECOND, ROUND_TRIP + it * MILLI, false));
         assert!(room.takes_spare(2 * SECOND) && !room.is_thin(2 * SECOND));
     }
 
@@ -347,6 +357,14 @@ mod tests {
         assert_eq!(room.limit(), 0);
         answer(&mut room, 20 * SECOND..24 * SECOND, 0, false);
         assert!(!room.is_overloaded());
+    }
+
+    #[test]
+    fn a_route_that_becomes_longer_stops_no_pushes() {
+        let mut room = Room::default();
+        answer(&mut room, 0..SECOND, 0, false);
+        answer(&mut room, SECOND..10 * SECOND, SECOND / 2, true);
+        assert!(!room.is_overloaded() && !room.is_thin(10 * SECOND));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// It covers the current span of time and the last one that had a value.
-pub(super) struct Least<T> {
+pub(crate) struct Least<T> {
     span: Duration,
     /// When the current span began, its least value, and the last one's.
     spans: Option<(Instant, T, T)>,
@@ -24,9 +24,5 @@ impl<T: Ord + Copy> Least<T> {
         }
         *current = value.min(*current);
         (*current).min(*last)
-    }
-
-    pub fn get(&self) -> Option<T> {
-        self.spans.map(|(_, current, last)| current.min(last))
     }
 }

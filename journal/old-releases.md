@@ -27,6 +27,10 @@ The handshake of 0.5.0 does not give its fleet's format, so a node goes by its o
 
 An empty node has no format to go by. Its peers' summaries have one, but they do not name the program. So this release never puts less than 5 there, and refuses a summary that has.
 
+## The same step for format 7
+
+The release after 0.6.0 links with it only at format 6. An empty node of 0.6.0 puts 5 in its summaries, as one does whose fleet has format 5, so a summary now counts as too old only if it holds something. A donor no longer needs to refuse snapshots to 0.5.0, which cannot link. What 0.5.0 undid or replayed is still tested, through an upgrade with a stop.
+
 ## A wrong guess
 
 At first a fleet at format 6 refused every member on 0.5.0. But if the two were sides of a fork, the old side could then not send its order to give way, which 0.5.0 had allowed. The judge now lets such a peer in. It refuses one that is plainly retired as retired, since 0.5.0 can read no other proof and would go on answering.

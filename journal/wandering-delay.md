@@ -17,7 +17,7 @@ The transport's window, the overlay's `Room` and its `Link` each kept a least ro
 
 We first meant to take any level extra over 25 ms. But another program's flow can keep 60 ms level, and spare copies should give way to that. A short extra costs only those copies, so it is left to expire.
 
-The test's case now has a median lag of 0.3 s and a longest of 1 s, in one run.
+The test's case now has a median lag of 0.3 s and a longest of 1 s, in two runs. With 150 ms each way, its median is 0.2 s.
 
 ## Jitter
 
@@ -31,18 +31,21 @@ These figures are from the model in the tests of `governor.rs`: a link with a qu
 | Excuse it only if the delay jumps | 72 to 96% | 16 to 94% | Three mixes of eight filled it for good |
 | Only while it keeps jumping, and regrow from the low rate | 60 to 96% | 1 to 92% | 205 of 1,000 |
 | Regrow by half in each round | 74 to 95% | Not run | 490 |
-| **Only after four separate jumps** | 66 to 95% | Not run | 77 |
+| Only after four separate jumps of 15 ms within 80 | 34 to 95% | Not run | 77 |
+| **Only after three jumps of 10 ms within 40, and then lift the limit** | 71 to 96%, on 40 seeds | 0 to 96%, and 40 at the median | 58 |
 | Listen, but excuse no jitter | Not run | Not run | 58 |
 
-The first design lost because a nearer sibling's cut also ends a delay "by itself". Lifting the limit was contagious: each flow's overshoot was a jump for the next listener. Slow regrowth passed in the model, whose flows start at full rate. On the real kernel the first cut came in TCP's slow start, at 50 KB/s, and the 10 MB took 39 s. So growth is quick after a needless retreat.
+The first design lost because a nearer sibling's cut also ends a delay "by itself". Lifting the limit was contagious while siblings could pass for jitter: each flow's overshoot was a jump for the next listener.
+
+**The model hid one more cause.** On the real kernel the 10 MB still took 35 to 42 s, with no limit left. The first cut had come in TCP's slow start, at 50 KB/s. BBR took that pace for the path's rate, left its start for good, and then grew by a quarter in eight round trips. We first blamed our own slow regrowth, and making that quicker gained nothing. The governor now has TCP start its search again. That took 13 s, and 15 with half the jitter, in one run each on a busy machine.
 
 ## What it costs
 
-- Among siblings, a queue over 70 ms is about twice as likely as in 0.6.0. None of the 1,000 mixes kept it full.
-- On a path with jitter, each bulk connection loses several seconds to the retreat and 3 s to listening, and then keeps a queue that is longer by the jitter.
+- Among siblings, a queue over 70 ms is almost twice as likely as in 0.6.0. None of the 1,000 mixes kept it full.
+- On a path with jitter, each bulk connection loses several seconds to the retreat and 3 s to listening, and then keeps a queue that is longer by the jitter. 0.5.0, which had no governor, is still twice as quick over 10 MB.
 
 ## What is left
 
-- A delay that jumps less than four times in two seconds, or that swells smoothly, is not excused. Bulk can still be slow there.
+- A delay that jumps less than three times in two seconds, or that swells smoothly, is not excused. Bulk can still be slow there.
 - Each connection learns by itself, and the receiver keeps its own least delay for up to a minute.
 - On a path with jitter, spare copies stay away.

@@ -43,9 +43,9 @@ const STARVED: (f64, u32) = (8.0, 4);
 const LISTENING: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3));
 /// A delay wanders if it rises by this much in one or two of these times. Other governed flows, which
 /// would give way, fill a queue far more slowly.
-const JUMP: (Duration, Duration) = (Duration::from_millis(15), Duration::from_millis(40));
+const JUMP: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(20));
 /// It must do so this often while the governor listens, since a flow that starts does so once.
-const JUMPS: u32 = 4;
+const JUMPS: u32 = 3;
 /// A wandering delay is excused until it has not jumped for this long.
 const WANDER_LIFE: Duration = Duration::from_secs(3);
 /// A connection is stuck after this fraction of the time that would end it.
@@ -101,6 +101,9 @@ impl Overseer<'_> {
                 if let Some((governor, sounding)) = governor.as_mut().zip(sounding) {
                     governor.on_sounding(sounding, bytes, now);
                     self.set_limit(governor);
+                    if std::mem::take(&mut governor.has_relented) {
+                        let _ = self.socket.forget_rate();
+                    }
                 }
                 let is_lossy = self.shared.datagrams.is_lossy(self.to);
                 if std::mem::replace(&mut is_lenient, is_lossy) != is_lossy {
@@ -157,6 +160,8 @@ struct Governor {
     jumped_at: Instant,
     listening: Option<Listening>,
     sounded: (Instant, Option<Duration>),
+    /// It has just lifted a limit that was needless, for the caller to take.
+    has_relented: bool,
 }
 
 struct Listening {
@@ -184,6 +189,7 @@ impl Governor {
             jumped_at: now,
             listening: None,
             sounded: (now, None),
+            has_relented: false,
         }
     }
 
@@ -200,15 +206,16 @@ impl Governor {
             std::mem::replace(&mut self.sounded, (now, Some(round_trip)));
         if queue - self.recent.add(queue, now) > JUMP.0 {
             let is_new = std::mem::replace(&mut self.jumped_at, now) < last_at;
-            self.listening
-                .iter_mut()
-                .for_each(|it| it.jumps += u32::from(is_new && it.heard.is_some()));
+            if let Some(it) = self.listening.as_mut().filter(|it| it.heard.is_some()) {
+                it.jumps += u32::from(is_new);
+            }
         } else if now > self.jumped_at + WANDER_LIFE {
             self.wander = Duration::ZERO;
         }
         if last_round_trip.is_some_and(|last| round_trip > last + 4 * TARGET) {
             // The delay was that of a longer route, of which nothing is known yet.
             *self = Governor { round: (now, bytes), sounded: self.sounded, ..Governor::new(now) };
+            self.has_relented = true;
             return;
         } else if self.listening.is_some() {
             return self.listen(queue, bytes, now);
@@ -257,10 +264,8 @@ impl Governor {
         let has_jumped = it.jumps >= JUMPS;
         let wander = if has_jumped { *longest - *shortest } else { Duration::ZERO };
         (self.standing, self.wander) = (*shortest, wander.max(self.wander));
-        (self.pace, self.most_carried) = (it.pace_before, 0.0);
-        if has_jumped {
-            self.pace.hurry();
-        }
+        self.pace = if has_jumped { Pace::default() } else { it.pace_before };
+        (self.most_carried, self.has_relented) = (0.0, has_jumped);
         (self.listening, self.round) = (None, (now, bytes));
     }
 }

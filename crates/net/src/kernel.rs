@@ -5,7 +5,7 @@
 use std::{
     io,
     net::TcpStream,
-    os::fd::{AsRawFd, RawFd},
+    os::fd::{AsRawFd, BorrowedFd, RawFd},
     time::{Duration, SystemTime},
 };
 
@@ -47,6 +47,17 @@ impl Connection {
     pub fn pace(self, limit: Option<f64>) {
         let limit = limit.map_or(u32::MAX, |limit| limit as u32);
         let _ = set_option(&self.0, libc::SO_MAX_PACING_RATE, &limit);
+    }
+
+    /// Has TCP search for the path's rate as on a new connection. BBR takes a pace for that rate, and
+    /// would need half a minute to outgrow it.
+    pub fn forget_rate(self) -> io::Result<()> {
+        // SAFETY: its owner keeps it open.
+        let socket = unsafe { BorrowedFd::borrow_raw(self.0) };
+        let options = socket2::SockRef::from(&socket);
+        let algorithm = options.tcp_congestion()?;
+        options.set_tcp_congestion(b"reno")?;
+        options.set_tcp_congestion(&algorithm)
     }
 
     /// How long its peer may take none of its bytes. This applies to a stall that has begun, too.

@@ -35,11 +35,6 @@ impl Pace {
         (self.limit, self.clear_rounds) = (Some((FLOOR.max(rate * share), now)), 0);
     }
 
-    /// The cuts were needless, so the rate grows by half in each round until the next.
-    pub fn hurry(&mut self) {
-        self.clear_rounds = (0.5 / ACCELERATION) as u32;
-    }
-
     /// A round has passed without trouble. A limit that was hardly used proves nothing, and stays.
     pub fn ease(&mut self, sent: f64, now: Instant) {
         self.limit.take_if(|(rate, cut_at)| now >= *cut_at + MEMORY && 2.0 * sent < *rate);

@@ -7,6 +7,8 @@ use meshrow_core::fleet_state::KeyTime;
 use meshrow_core::ids::{MILLI, Micros};
 use meshrow_core::timeline::{AGREEMENT, Doubt, Timeline};
 
+use crate::threads::shared::Shared;
+
 /// How often a key asks whether a peer has confirmed the time.
 const POLL_EVERY: Micros = 20 * MILLI;
 
@@ -16,12 +18,14 @@ pub struct KeyClock {
     /// The latest time in a key that was found to have come. Peers' readings set the time of day back a little now and
     /// then, which must not make that key early again.
     reached: AtomicU64,
+    /// When the node last started or lost keys.
+    whole_since: AtomicU64,
 }
 
 impl KeyClock {
     pub fn time(&self, timeline: Timeline, steady: Micros) -> Option<KeyTime> {
         let now = timeline.sure_time(steady)?;
-        let whole_since = Micros::MAX;
+        let whole_since = timeline.sure_time(self.whole_since.load(SeqCst))?;
         Some(KeyTime { now: self.reached.load(SeqCst).clamp(now, now + AGREEMENT), whole_since })
     }
 
@@ -34,6 +38,14 @@ impl KeyClock {
             self.reached.fetch_max(made, SeqCst);
         }
         Some(made.saturating_sub(now)).filter(|ahead| (1..=AGREEMENT).contains(ahead))
+    }
+}
+
+impl Shared {
+    /// Gives the time of day, for a node whose memory of keys may begin only now.
+    pub fn begin_key_memory(&self) -> Micros {
+        self.key_clock.whole_since.store((self.options.clock)(), SeqCst);
+        self.time_of_day()
     }
 }
 

@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::SystemTime;
 
 use meshrow_client::new_key;
+use meshrow_core::ids::HlcTimestamp;
 
 use super::{ADD, key_ahead_by};
 use crate::harness::{BINARY, TestFleet, eventually};
@@ -58,4 +60,22 @@ fn a_node_that_boots_cut_off_takes_no_key_with_a_time_until_a_peer_confirms_its_
     }
     fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
     eventually("it takes a key", || node.write_keyed(&new_key(), "", ADD).status == 200);
+}
+
+#[test]
+fn a_new_disk_takes_fresh_keys_and_no_old_one_while_the_fleets_stamps_are_ahead() {
+    let fleet = TestFleet::up(3, 1);
+    let (fast, node, old) = (fleet.n(1), fleet.n(2), new_key());
+    node.write_keyed(&old, "", ADD).ok();
+    fleet.partition("n1").and_then(|_| fleet.skew("n1", 3_600_000)).unwrap();
+    let later = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64 + 3_000_000_000;
+    eventually("it follows its clock", || {
+        fast.write(ADD).token()[..30].parse::<HlcTimestamp>().unwrap().time > later
+    });
+    fleet.skew("n1", 0).and_then(|_| fleet.heal()).unwrap();
+    fleet.converge();
+    fleet.wipe("n2").unwrap();
+    node.await_health();
+    eventually("it takes a fresh key", || node.write_keyed(&new_key(), "", ADD).status == 200);
+    super::assert_unjudged(&node, &old);
 }

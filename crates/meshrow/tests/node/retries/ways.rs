@@ -91,6 +91,20 @@ fn a_new_disk_runs_no_key_again_whose_table_has_become_linearizable() {
     assert_eq!(node.rows("SELECT balance FROM accounts"), json!([[2]]));
 }
 
+/// See `journal/one-judge-of-keys.md`.
+#[test]
+fn known_issue_a_new_disk_runs_a_bare_key_again_whose_table_has_become_linearizable() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(2);
+    with_accounts(&node);
+    node.write_keyed("bare", "strict=true&timeout=90", DEPOSIT).ok();
+    replace_accounts(&node, LINEARIZABLE);
+    fleet.wipe("n2").unwrap();
+    node.await_health();
+    decided(&node, "bare", DEPOSIT).ok();
+    assert_eq!(node.rows("SELECT balance FROM accounts"), json!([[2]]), "the issue is gone");
+}
+
 #[test]
 fn a_schema_change_does_not_run_again_once_the_fleet_state_has_dropped_its_key() {
     let fleet = TestFleet::up(1, 1);

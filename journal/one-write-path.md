@@ -29,6 +29,6 @@ A token has room for one position. Two cannot be merged by a node that lacks som
 |---|---|
 | After the commit, wait until the node has reached the leader's position | A write that has committed could time out behind someone else's large write |
 | Always make the bundle follow all that the client has seen | Every block with a `SELECT` would make all nodes' claims wait for unrelated large writes |
-| The node's position, unless the transaction uses plain tables on the leader. Then the bundle follows what the client has seen | Chosen |
+| The node's position, unless the transaction uses plain tables on the leader. Then the bundle follows all that the node has shown, which [it must anyway](bugs/claim_reads_plain_rows_older_than_its_node.md) | Chosen |
 
-**Cost.** Such tokens are as long as those of plain writes. A transaction on both kinds of table waits until the voters hold what its client has seen.
+**Cost.** Such tokens are as long as those of plain writes. A transaction on both kinds of table waits until the leader holds all that its node has shown, and until the voters hold any large write among that. Later claims on every node then wait for those writes too.

@@ -6,6 +6,6 @@
 
 **Cause.** The token was made from the leader's bundle alone. Reads under `READ COMMITTED` never reach the leader.
 
-**Fix.** If the client has read, or has passed a token with a position, the reply has the node's own position. If the transaction uses plain tables on the leader, it needs the leader's position instead, so the leader first waits for what the client has seen. [The decision](../one-write-path.md) has the options.
+**Fix.** If the client has read, or has passed a token with a position, the reply has the node's own position. If the transaction uses plain tables on the leader, it needs the leader's position instead, so the leader first waits for all that the node has shown. [The decision](../one-write-path.md) has the options.
 
 **Test.** `a_writes_token_covers_what_its_client_has_seen` in `crates/meshrow/tests/node/write_options.rs`.

@@ -279,9 +279,20 @@ impl Disk {
         self.shared.shown.token(since)
     }
 
+    /// What a transaction must depend on in order to follow every row change that a read may have seen.
+    pub fn shown_frontier(&self) -> Vec<meshrow_core::ids::HlcTimestamp> {
+        self.shared.shown.frontier()
+    }
+
     /// That of what is committed.
     pub fn schema_number(&self) -> u64 {
         self.shared.schema_number.load(SeqCst)
+    }
+
+    /// It rises whenever the schema may have changed. The schema's own number can stay the same then: the two sides
+    /// of a fork share numbers, and a follower's tables change with its grant.
+    pub fn schema_edition(&self) -> u64 {
+        self.shared.schema_edition.load(SeqCst)
     }
 
     /// Looks at the fleet state of what is committed. The writer waits meanwhile, so be brief.

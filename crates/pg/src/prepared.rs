@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use meshrow_api::{Statement, Value};
-use meshrow_schema::lexer::{Token, outermost, starts_with};
-use meshrow_store::Description;
+use meshrow_schema::lexer::{Token, outermost, quote, starts_with};
+use meshrow_store::{Description, Touch};
 
 use crate::error::{Error, Result, fail, state};
 use crate::parameter::Parameter;
@@ -45,6 +45,9 @@ pub(crate) struct Prepared {
     pub views: Vec<String>,
     /// The table that it writes.
     pub writes: Option<String>,
+    /// The tables whose rows its locking clauses take.
+    pub locked: Vec<String>,
+    pub touch: Touch,
     /// It may store values that depend on stored rows.
     pub computes: bool,
     /// It may store values from other rows than those that it writes.
@@ -63,18 +66,8 @@ pub(crate) struct Prepared {
 }
 
 impl Prepared {
-    /// Whether it may read or write a linearizable table.
-    pub fn uses_linearizable(&self) -> bool {
-        let routing = self.made_for.routing();
-        self.reads.iter().chain(&self.writes).any(|table| routing.is_linearizable(table))
-    }
-
     pub fn reads_more_than_it_writes(&self) -> bool {
         self.reads.iter().any(|table| Some(table) != self.writes.as_ref())
-    }
-
-    pub fn writes_linearizable(&self) -> bool {
-        self.writes.iter().any(|table| self.made_for.routing().is_linearizable(table))
     }
 }
 
@@ -112,6 +105,8 @@ impl Prepared {
             reads: Vec::new(),
             views: Vec::new(),
             writes: None,
+            locked: Vec::new(),
+            touch: Touch::Nothing,
             computes: false,
             copies: false,
             locking: false,
@@ -125,15 +120,13 @@ impl Prepared {
             Command::Read { .. } | Command::Write(_) => {
                 prepared.read_or_write(request)?;
                 let has = |words: &[&str]| tokens.iter().any(|token| token.is_any(words));
-                let (tables, views) = schema.catalog.named_in(tokens);
-                prepared.views = views.iter().map(|view| view.name.clone()).collect();
-                prepared.reads = tables.iter().map(|table| table.name.clone()).collect();
                 prepared.computes = prepared.command != Command::Write("DELETE")
                     && has(&["SELECT", "WITH", "IN", "UPDATE", "REPLACE"]);
                 prepared.copies = copies(tokens);
                 prepared.locking = sql::locking_clauses(tokens).next().is_some();
                 prepared.locks_rows = rows_of_conditional_upsert(tokens).unwrap_or(0);
                 prepared.rolls_back = has(&["ROLLBACK"]);
+                prepared.find_tables(request)?;
             }
             // Only PostgreSQL has this catalog, so the session's dialect does not count.
             Command::Catalog => {
@@ -192,6 +185,29 @@ impl Prepared {
         Ok(check_plan((text, &tokens), (&self.parameters, values), schema, &self.reading)?)
     }
 
+    /// The tables that it names may be too many. SQLite is asked where that would send it elsewhere, or lock them.
+    fn find_tables(&mut self, Request { tokens, schema, .. }: Request) -> Result<()> {
+        let (routing, (tables, views)) = (schema.stored.routing(), schema.catalog.named_in(tokens));
+        // In SQLite's dialect nothing tells which of its tables a locking clause is about.
+        let locks_all = self.locking && !self.is_translated;
+        self.views = views.iter().map(|view| view.name.clone()).collect();
+        self.reads = match locks_all || tables.iter().any(|it| it.is_linearizable()) {
+            true => routing.footprint(&self.sql)?.tables.clone(),
+            false => tables.iter().map(|table| table.name.clone()).collect(),
+        };
+        for name in if locks_all { self.reads.clone() } else { std::mem::take(&mut self.locked) } {
+            match schema.catalog.table(&name) {
+                Some(_) => self.locked.push(name),
+                None => {
+                    let view = routing.footprint(&format!("SELECT * FROM {}", quote(&name)))?;
+                    self.locked.extend_from_slice(&view.tables);
+                }
+            }
+        }
+        self.touch = routing.touch_of(&self.reads, &self.locked, self.writes.as_ref());
+        Ok(())
+    }
+
     fn read_or_write(&mut self, request: Request) -> Result<()> {
         let Request { source, tokens, schema, reading, .. } = request;
         if reading.dialect == Dialect::Postgres {
@@ -238,7 +254,7 @@ impl Prepared {
             self.fields = columns.into_iter().map(|(name, _)| Field { name, kind: None }).collect();
         } else {
             (self.sql, self.writes) = (translation.sql, translation.writes);
-            self.fields = translation.fields.into();
+            (self.fields, self.locked) = (translation.fields.into(), translation.locked);
         }
         Ok(())
     }

@@ -139,7 +139,7 @@ impl Schema {
 pub(crate) struct Schemas(tokio::sync::Mutex<Option<(u64, Arc<Schema>)>>);
 
 impl Schemas {
-    /// The schema as of decree `number`, or a later one. Readers see a change just before the
+    /// The schema of edition `number`, or a later one. Readers see a change just before the
     /// number moves, so if they have `differed` it is read again in any case.
     pub async fn live(&self, node: &Node, number: u64, differed: bool) -> Result<Arc<Schema>> {
         let mut latest = self.0.lock().await;

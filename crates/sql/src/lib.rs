@@ -33,7 +33,7 @@ pub use sql::local::Local;
 pub use sql::members::{MEMBERS_TABLE, MemberRow, members, pin_members, set_members};
 pub use sql::pin::Pin;
 pub use sql::results::{CHECK_ONLY, Collected, Column, RowSink};
-pub use sql::routing::{Routing, only_the_leader_writes};
+pub use sql::routing::{Footprint, Need, Route, Routing, Touch, only_the_leader_writes};
 pub use sql::runner::Request;
 pub use sql::sandbox::timed_out;
 pub use sql::schema::{SCHEMA_CHANGED, Schema, Statements};

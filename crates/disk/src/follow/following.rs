@@ -312,6 +312,7 @@ impl<'a> Writer<'a> {
     }
 
     fn begin_epoch(&self, replica: &Replica) -> Result<(), Error> {
+        self.inner.shared.schema_edition.fetch_add(1, std::sync::atomic::Ordering::SeqCst);
         self.inner.shared.advance(|committed| committed.clone_from(&replica.outline));
         let schema = Schema::new(meshrow_schema::Catalog::clone(replica.db.catalog()));
         self.inner.hub.begin_epoch(replica.changes, schema, replica.scope.clone()).map(drop)

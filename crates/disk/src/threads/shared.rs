@@ -53,7 +53,9 @@ pub struct Shared {
     /// Two facts of that which every write needs, and for which none should wait on the lock.
     pub schema_number: AtomicU64,
     has_format_6: AtomicBool,
-    /// Signalled when that changes.
+    /// See [`Disk::schema_edition`](crate::Disk::schema_edition).
+    pub schema_edition: AtomicU64,
+    /// Signalled when `committed` changes.
     pub advanced: Notify,
     /// It is ahead of `committed` during a commit.
     pub shown: Shown,
@@ -117,6 +119,7 @@ impl Shared {
             undecided: Undecided::default(),
             committed: Mutex::default(),
             schema_number: AtomicU64::new(0),
+            schema_edition: AtomicU64::new(0),
             has_format_6: AtomicBool::new(false),
             shown: Shown::default(),
             stats: Mutex::default(),
@@ -251,7 +254,12 @@ impl Shared {
     /// Changes the committed fleet state, and wakes those who waited for what it now holds.
     pub fn advance(&self, change: impl FnOnce(&mut FleetState)) {
         let Committed { fleet_state, waiters, .. } = &mut *self.committed.lock();
+        let schema = |it: &FleetState| (it.schema_number(), it.schema_stamp());
+        let before = schema(fleet_state);
         change(fleet_state);
+        if schema(fleet_state) != before {
+            self.schema_edition.fetch_add(1, SeqCst);
+        }
         self.schema_number.store(fleet_state.schema_number(), SeqCst);
         self.has_format_6.store(fleet_state.has_format_6(), SeqCst);
         self.advanced.notify_waiters();

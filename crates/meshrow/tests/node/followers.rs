@@ -189,6 +189,11 @@ async fn the_postgres_port_reads_and_says_that_it_is_read_only() {
         assert_eq!(error.code().map(|it| it.code()), Some("25006"), "{sql}: {error:?}");
         client.batch_execute("ROLLBACK").await.unwrap();
     }
+    // By these, drivers look for a server that takes writes.
+    let modes = "SELECT current_setting('transaction_read_only'), current_setting('in_hot_standby'), \
+                 pg_is_in_recovery()";
+    let modes = client.query_one(modes, &[]).await.unwrap();
+    assert_eq!((modes.get(0), modes.get(1), modes.get(2)), ("on", "on", true));
 }
 
 #[test]

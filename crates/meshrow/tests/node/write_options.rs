@@ -244,6 +244,24 @@ fn a_writes_token_covers_what_its_client_has_seen() {
 }
 
 #[test]
+fn a_write_finds_the_rows_that_its_node_has_shown() {
+    let site = Site::up();
+    let nodes = site.roles();
+    for (round, table) in KINDS.into_iter().cycle().take(60).enumerate() {
+        let (writer, asked) = (nodes[round % 3], nodes[(round + 1) % 3]);
+        // The leader's copy is now at its youngest.
+        site.write(asked, "", "UPDATE claims SET n = n + 1");
+        let token =
+            site.write(writer, "", &format!("REPLACE INTO other VALUES (0, {round})")).token();
+        site.query(asked, &format!("after={token}&timeout=60"), "SELECT 1").rows();
+        let copy = format!("UPDATE {table} SET n = (SELECT body FROM other) RETURNING n");
+        let mut reply = None;
+        eventually("it is decided", || reply.insert(site.write(asked, "", &copy)).status == 200);
+        assert_eq!(reply.unwrap().ok()["results"][0]["rows"], json!([[round]]), "{table}");
+    }
+}
+
+#[test]
 fn a_strict_write_needs_two_more_copies() {
     let site = Site::up();
     let [_, near, far] = site.roles();

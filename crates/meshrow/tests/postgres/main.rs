@@ -25,6 +25,7 @@ mod portals;
 mod programs;
 mod protocol;
 mod rejections;
+mod routes;
 mod schema_changes;
 mod scripts;
 mod shortcuts;

@@ -8,9 +8,8 @@ use meshrow_api::{ApiError, Code};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::term::{self, Answer};
-use meshrow_core::token::Token;
 use meshrow_disk::{Found, Written, time_of_key};
-use meshrow_store::{Caller, Decision, Forwarded, Request, Schema};
+use meshrow_store::{Caller, Decision, Forwarded, Request, SCHEMA_CHANGED, Schema};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -146,7 +145,26 @@ impl Node {
     /// Has the leader run a transaction, and waits until this node shows it.
     pub(super) async fn submit_to_leader(
         &self,
-        request: Request,
+        request: &Request,
+        mut schema: Arc<Schema>,
+        options: &WriteOptions,
+        cancel: &mut Cancel<'_>,
+    ) -> Result<Written, ApiError> {
+        loop {
+            let outcome = self.offer(request, &schema, options, cancel).await;
+            // The leader runs a script only on the schema that it was sent for. Whether it fits a later one is for
+            // this node to judge, which has that by the time that it is answered.
+            if !outcome.as_ref().is_err_and(|it| it.error == SCHEMA_CHANGED)
+                || std::mem::replace(&mut schema, self.latest_schema().await?) == schema
+            {
+                return outcome;
+            }
+        }
+    }
+
+    async fn offer(
+        &self,
+        request: &Request,
         schema: &Schema,
         options: &WriteOptions,
         cancel: &mut Cancel<'_>,
@@ -156,23 +174,22 @@ impl Node {
             options;
         let key = idempotency_key.as_deref();
         let is_script = matches!(request, Request::Script(_));
-        let has_looked = matches!(&request, Request::Script(it) if it.has_looked);
+        let has_looked = matches!(request, Request::Script(it) if it.has_looked);
         let forwarded = Forwarded::new(request, key.map(|key| (key, time_of_key(key))), schema)?;
 
-        // The token must cover what the client has seen, and has room for only one position. If that is to be the
-        // leader's, the leader must first hold all of it.
+        // It must find no older plain rows than a read on this node would. The leader's position then covers all that
+        // the client has seen. Otherwise this node's must, since a token has room for only one.
         let has_seen = has_looked || after.iter().any(|it| it.found.is_some());
         let causes = |held: &FleetState| {
-            let read = has_looked.then(|| held.position());
-            let seen = after.iter().filter_map(|it| it.found.clone()).chain(read);
-            let seen = seen.take_while(|_| forwarded.is_mixed()).map(Token::from);
-            let causes = after.iter().cloned().chain(seen).map(|it| held.causes(&it, |_| false));
-            causes.collect::<Option<Vec<_>>>()
+            after.iter().map(|it| held.causes(it, |_| false)).collect::<Option<Vec<_>>>()
         };
-        let after = match has_seen || !after.is_empty() {
-            true => self.0.disk.with_fleet_state(causes).ok_or_else(|| self.not_ready())?.concat(),
-            false => Vec::new(),
+        let mut after = match after.is_empty() {
+            true => Vec::new(),
+            false => self.0.disk.with_fleet_state(causes).ok_or_else(|| self.not_ready())?.concat(),
         };
+        if forwarded.is_mixed() {
+            after.extend(self.0.disk.shown_frontier());
+        }
         let mut claim = self.forward(term::Request { after, body: forwarded.encode()? }, caller)?;
         let mut decision = match cancel.within(*timeout, claim.decision()).await {
             Ok(decision) => decision?,

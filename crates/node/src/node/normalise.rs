@@ -11,11 +11,16 @@ use super::{Node, aside_if, is_large, unblock};
 /// A longer statement takes too long to read on a thread that other clients need.
 const INLINE_SQL_BYTES: usize = 8 << 10;
 
-/// The schema with this number, or a later one.
+/// The schema of this edition, or a later one.
 #[derive(Default)]
 pub(super) struct Latest(RwLock<Option<(u64, Arc<Schema>)>>);
 
 impl Node {
+    /// What to keep a schema under. See [`meshrow_disk::Disk::schema_edition`].
+    pub fn schema_edition(&self) -> u64 {
+        self.0.disk.schema_edition()
+    }
+
     /// The schema of the latest commit.
     pub async fn schema(&self) -> Result<Arc<Schema>, ApiError> {
         let readers = self.readers()?;
@@ -30,7 +35,7 @@ impl Node {
 
     /// Like [`schema`](Self::schema), and quick unless that has changed.
     pub(super) async fn latest_schema(&self) -> Result<Arc<Schema>, ApiError> {
-        let number = self.schema_number();
+        let number = self.schema_edition();
         let known = self.0.normaliser.0.read().clone().filter(|(loaded, _)| *loaded == number);
         if let Some((_, schema)) = known {
             return Ok(schema);
@@ -41,12 +46,17 @@ impl Node {
     }
 }
 
+/// Whether these statements take too long to read on a thread that other clients need.
+pub(super) fn is_long<'a>(statements: impl Iterator<Item = &'a str>) -> bool {
+    statements.map(str::len).sum::<usize>() > INLINE_SQL_BYTES
+}
+
 pub(super) fn normalise(
     given: Vec<Statement>,
     schema: &Arc<Schema>,
     caller: &Caller,
 ) -> Result<Statements, ApiError> {
-    let bytes: usize = given.iter().map(|statement| statement.sql.len()).sum();
-    let is_slow = bytes > INLINE_SQL_BYTES || is_large(given.iter().map(Statement::size));
+    let is_slow =
+        is_long(given.iter().map(|it| &*it.sql)) || is_large(given.iter().map(Statement::size));
     aside_if(is_slow, || Statements::new(given, schema.clone(), caller.clone()))
 }

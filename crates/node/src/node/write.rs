@@ -9,13 +9,13 @@ use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::Micros;
 use meshrow_core::token::Token;
 use meshrow_disk::{AWAITS_SEAL, Written};
-use meshrow_store::{Caller, Rehearsals, Request, Schema, Script};
+use meshrow_store::{Caller, Rehearsals, Request, Route, Schema, Script};
 use tokio::sync::Notify;
 
 use super::acknowledge::Saved;
 use super::cancel::Cancel;
 use super::keys::Way;
-use super::normalise::normalise;
+use super::normalise::{is_long, normalise};
 use super::stranded::absent_members;
 use super::{Node, aside_if, is_large};
 use crate::gate::Gate;
@@ -137,12 +137,14 @@ impl Node {
         self.admit(Gate::admits_writes)?;
         let pending = self.pending(options)?;
 
-        let way = if request.needs_leader(&schema) { Way::Claim } else { Way::Plain };
+        let is_slow = schema.routing().has_any() && is_long(request.sql());
+        let route = aside_if(is_slow, || request.route(&schema))?;
+        let way = if route == Route::Leader { Way::Claim } else { Way::Plain };
         if let Some(key) = &options.idempotency_key {
             self.judge_key(key, way, options.timeout).await?;
         }
         let written = match way {
-            Way::Claim => Box::pin(self.submit_to_leader(request, &schema, options, cancel)).await,
+            Way::Claim => Box::pin(self.submit_to_leader(&request, schema, options, cancel)).await,
             _ => self.submit_to_writer(request, options, cancel).await,
         };
         let written = written.map_err(|it| self.blame_unbuilt(it, started))?;

@@ -55,7 +55,7 @@ const FUNCTIONS: &[(&str, &[&[Type]], Type, Body)] = &[
     ("pg_cancel_backend", &[&[Int4]], Bool, |it, given| {
         Ok(it.activities.cancel(&it.caller, number(given, 0) as i32).into())
     }),
-    ("pg_is_in_recovery", &[&[]], Bool, |_, _| Ok(false.into())),
+    ("pg_is_in_recovery", &[&[]], Bool, |it, _| Ok(it.settings.node_is_follower.into())),
     // Pools call it. No session can hold such a lock.
     ("pg_advisory_unlock_all", &[&[]], Text, |_, _| Ok("".into())),
     ("pg_get_userbyid", &[&[Oid]], Name, |it, given| match number(given, 0) {

@@ -23,7 +23,7 @@ impl Session {
         if error.message != SCHEMA_CHANGED || !can_repeat {
             return Err(error);
         }
-        let (node, number) = (&self.server.node, self.server.node.schema_number());
+        let (node, number) = (&self.server.node, self.server.node.schema_edition());
         let schema = self.server.schemas.live(node, number, true).await?;
         // If it fails twice on one schema, it is an earlier statement that no longer fits.
         let is_new = tried.replace(schema.id) != Some(schema.id);

@@ -32,9 +32,7 @@ impl Session {
             transaction.has_queried = true;
             transaction.lookups.on_query(statement);
         }
-        if statement.locking {
-            transaction.locks.on_locking_read(statement);
-        }
+        transaction.locks.on_statement(statement);
         if matches!(statement.command, Write(_)) {
             transaction.check_write(statement)?;
         }

@@ -181,7 +181,8 @@ impl Session {
         } else if name.eq_ignore_ascii_case("transaction_isolation") {
             Ok(self.isolation().name().to_owned())
         } else if name.eq_ignore_ascii_case("transaction_read_only") {
-            Ok(if self.check_may(Role::Write).is_ok() { "off" } else { "on" }.to_owned())
+            let may_write = self.check_may(Role::Write).is_ok() && !self.settings.node_is_follower;
+            Ok(if may_write { "off" } else { "on" }.to_owned())
         } else {
             self.settings.get(name)
         }

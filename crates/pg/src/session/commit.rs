@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meshrow_api::{StatementResult, WriteReply};
-use meshrow_store::{Line, SCHEMA_CHANGED, Script, Step};
+use meshrow_store::{Line, Need, SCHEMA_CHANGED, Script, Step, only_the_leader_writes};
 use pgwire::messages::startup::ParameterStatus;
 
 use super::transaction::Transaction;
@@ -60,6 +60,7 @@ impl Session {
         if steps.len() <= usize::from(!transaction.explicit) {
             return Ok(());
         }
+        self.await_route(transaction.locks.touch().route(Need::Any, false)).await?;
         // Writes that were rolled back must run again too, which takes a private view.
         let has_undone = steps.iter().any(|step| matches!(step, Step::Undo));
         let node = &self.server.node;
@@ -92,12 +93,16 @@ impl Session {
         let (locks, ddl, has_looked) =
             (&transaction.locks, &transaction.ddl, transaction.has_looked);
         let script = |steps, alone_since| {
-            let (new, locks) = (last.clone(), locks.tables.iter().cloned().collect());
+            let (new, locks) = (last.clone(), locks.tables().to_vec());
             let undone = transaction.last_undone.clone();
             Script { steps, new, undone, alone_since, locks, has_looked, ..Script::default() }
         };
         // A schema change cannot be tried twice.
         if !ddl.is_empty() {
+            // The voters decide it, and the leader would go on changing those rows meanwhile.
+            if let Some(table) = locks.claimed().filter(|_| transaction.change().is_some()) {
+                return Err(only_the_leader_writes(table).into());
+            }
             let script =
                 Script { previewed: transaction.previewed(), ..script(locks.all(steps), None) };
             let (ddl, base) = (ddl.clone(), transaction.base());

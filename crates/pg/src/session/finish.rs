@@ -120,7 +120,7 @@ impl Session {
                 Last::Done(_) => None,
             });
             let (prepared, lines): (Vec<_>, _) = lines.unzip();
-            self.await_level(&prepared).await?;
+            self.await_rows(&prepared, true).await?;
             self.commit(lines).await.inspect_err(|error| {
                 // As if a statement had failed, and so the COMMIT had been skipped.
                 if explicit && has_written_nothing(error) {
@@ -177,7 +177,7 @@ impl Session {
             }
             // Which rows an upsert leaves alone, and so locks unwritten, shows only at the commit.
             if statement.locks_rows > 0 && last.len() > 1 {
-                self.begin().locks.tables.extend(statement.writes.clone());
+                self.begin().locks.take(&statement, &statement.writes);
             }
             let line = Arc::new(self.line(&statement, values)?);
             taken.push(Last::ForWriter(statement, line));

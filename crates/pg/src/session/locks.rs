@@ -4,11 +4,10 @@
 //! afterwards, such as the number of that row's children. Here those reads are validated at the
 //! commit.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meshrow_core::ids::Micros;
-use meshrow_store::Step;
+use meshrow_store::{Step, Touch};
 
 use crate::prepared::Prepared;
 
@@ -24,8 +23,8 @@ pub(super) enum Check {
 #[derive(Default)]
 pub(super) struct Locks {
     pub held: Held,
-    /// The tables of the locking reads.
-    pub tables: BTreeSet<String>,
+    /// The tables in which it has locked rows, and the linearizable ones that it writes.
+    tables: Vec<String>,
     /// Steps that only the commit takes, in order.
     guarded: Vec<Guarded>,
 }
@@ -37,6 +36,9 @@ pub(super) struct Held {
     pub is_explicit: bool,
     /// When it first wrote.
     since: Option<Micros>,
+    /// How many of the tables count, and which is the first linearizable one.
+    tables: usize,
+    claimed: Option<usize>,
 }
 
 struct Guarded {
@@ -58,15 +60,45 @@ impl Locks {
     pub fn on_write(&mut self, write: &Prepared, changed: u64, before: Micros) {
         // An upsert locks the rows that its condition leaves alone too, and no write shows that.
         if changed < write.locks_rows {
-            self.on_locking_read(write);
+            self.held.is_explicit = true;
+            self.take(write, &write.writes);
         }
         // A new row is a lock too: whoever inserts the same key must wait for it.
         self.held.since.get_or_insert(before);
     }
 
-    pub fn on_locking_read(&mut self, read: &Prepared) {
-        self.held.is_explicit = true;
-        self.tables.extend(read.reads.iter().cloned());
+    /// Call it before any statement runs.
+    pub fn on_statement(&mut self, statement: &Prepared) {
+        self.held.is_explicit |= statement.locking;
+        // Even a write that finds no row relies on what it has found.
+        let claimed = statement.writes.iter().filter(|_| statement.touch == Touch::Writes);
+        self.take(statement, statement.locked.iter().chain(claimed));
+    }
+
+    pub fn take<'t>(&mut self, by: &Prepared, tables: impl IntoIterator<Item = &'t String>) {
+        self.tables.truncate(self.held.tables);
+        for table in tables {
+            if !self.tables.contains(table) {
+                if by.made_for.routing().is_linearizable(table) {
+                    self.held.claimed.get_or_insert(self.tables.len());
+                }
+                self.tables.push(table.clone());
+            }
+        }
+        self.held.tables = self.tables.len();
+    }
+
+    pub fn tables(&self) -> &[String] {
+        &self.tables[..self.held.tables]
+    }
+
+    /// A linearizable table that it writes or locks, if there is one.
+    pub fn claimed(&self) -> Option<&str> {
+        self.held.claimed.map(|at| &*self.tables[at])
+    }
+
+    pub fn touch(&self) -> Touch {
+        self.held.claimed.map_or(Touch::Nothing, |_| Touch::Relies)
     }
 
     pub fn guard(&mut self, place: usize, steps: impl IntoIterator<Item = Step>, check: Check) {

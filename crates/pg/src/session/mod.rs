@@ -15,6 +15,7 @@ mod locks;
 mod lookups;
 mod names;
 mod prepare;
+mod route;
 mod simple;
 mod sources;
 mod statements;
@@ -315,7 +316,7 @@ impl Session {
 
     async fn live_schema(&mut self) -> Result<&Arc<Schema>> {
         let Server { node, schemas, .. } = &*self.server;
-        let number = node.schema_number();
+        let number = node.schema_edition();
         let current = match self.live.take().filter(|(loaded, _)| *loaded == number) {
             Some(current) => current,
             None => (number, schemas.live(node, number, false).await?),

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, SystemTime};
 
-use meshrow_api::{ApiError, Code, Level, Params, Statement, StatementResult, Value};
+use meshrow_api::{ApiError, Code, Params, Statement, StatementResult, Value};
 use meshrow_node::{ReadOptions, Role};
 use meshrow_store::{Line, Pin, Seen};
 use tokio::time::Instant;
 
 use super::lease::Lease;
 use super::locks::Check;
-use super::transaction::Transaction;
 use super::{Outcome, Session, Tag, doom};
 use crate::error::Result;
 use crate::prepared::Prepared;
@@ -53,12 +52,7 @@ impl Session {
         values: Vec<Value>,
         layout: Layout,
     ) -> Result<Outcome> {
-        let may_write = self.transaction.as_deref().is_some_and(Transaction::may_act_on_reads);
-        if self.settings.level == Level::Linearizable
-            || (may_write || prepared.locking) && !self.server.node.is_follower()
-        {
-            self.await_claims(prepared).await?;
-        }
+        self.await_rows(&[prepared], false).await?;
         if let Some(transaction) = &mut self.transaction {
             transaction.has_looked = true;
             let check = transaction.check_for(prepared);
@@ -86,35 +80,6 @@ impl Session {
             writer,
         );
         Ok(Outcome { rows: self.link.attend(pin!(query)).await?.finish()?, tag: Tag::Select })
-    }
-
-    /// Brings the node's linearizable tables up to date, if the statement uses any. At that level the node's own
-    /// schema is no proof that a table is plain.
-    async fn await_claims(&mut self, prepared: &Prepared) -> Result<()> {
-        let asks =
-            self.settings.level == Level::Linearizable && prepared.reads_more_than_it_writes();
-        if !asks && !prepared.uses_linearizable() {
-            return Ok(());
-        }
-        Box::pin(self.link.attend(self.server.node.await_claims(self.settings.timeout))).await?;
-        // An earlier statement may have taken a snapshot without this wait.
-        if let Some(transaction) = self.transaction.as_mut().filter(|it| !it.has_awaited_claims) {
-            transaction.has_awaited_claims = true;
-            transaction.leave_snapshot();
-        }
-        Ok(())
-    }
-
-    /// The same at the level `linearizable`, for statements that run with their commit. The leader needs no such wait.
-    pub(super) async fn await_level(&mut self, last: &[&Prepared]) -> Result<()> {
-        let is_local = || !last.iter().any(|it| it.writes_linearizable());
-        if self.settings.level == Level::Linearizable
-            && is_local()
-            && let Some(reading) = last.iter().find(|it| it.reads_more_than_it_writes())
-        {
-            self.await_claims(reading).await?;
-        }
-        Ok(())
     }
 
     async fn read_own_changes(
@@ -230,10 +195,10 @@ impl Session {
         last: bool,
     ) -> Result<StatementResult> {
         if self.commits(last) {
-            self.await_level(&[prepared]).await?;
+            self.await_rows(&[prepared], true).await?;
             return Ok(self.commit(vec![line]).await?.pop().unwrap_or_default());
         }
-        self.await_claims(prepared).await?;
+        self.await_rows(&[prepared], false).await?;
         let before = self.server.node.committed_time();
         match Box::pin(self.rehearse(Some(&line))).await? {
             Ok((result, seen)) => {
@@ -255,7 +220,7 @@ impl Session {
         line: Arc<Line>,
         layout: Layout,
     ) -> Result<Outcome> {
-        self.await_claims(prepared).await?;
+        self.await_rows(&[prepared], false).await?;
         let (trial, _) = self.rehearse(Some(&line)).await??;
         self.outcome(prepared, &trial, layout.clone())?;
         let result = self.commit(vec![line]).await?.pop().unwrap_or_default();

@@ -15,7 +15,7 @@ use meshrow_node::WriteOptions;
 use meshrow_node::block_in_place;
 use meshrow_schema::lexer::{Token, tokenize};
 use meshrow_schema::{Catalog, Change, Draft};
-use meshrow_store::{ChangedKeys, Line, Moment, Rehearsal, Seen, Step, budget};
+use meshrow_store::{ChangedKeys, Line, Moment, Rehearsal, Seen, Step, Touch, budget};
 
 use super::cursors::Cursors;
 use super::lease::Lease;
@@ -238,7 +238,7 @@ impl Transaction {
     /// locked, so clients rely on what they read back from it.
     pub fn check_for(&self, read: &Prepared) -> Option<Check> {
         let always = self.isolation.is_serializable()
-            || self.may_act_on_reads() && read.uses_linearizable()
+            || self.may_act_on_reads() && read.touch > Touch::Nothing
             || read.reads.iter().any(|table| self.traces.computed.contains(table));
         if always { Some(Check::Always) } else { self.locks.held.check() }
     }

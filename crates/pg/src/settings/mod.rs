@@ -143,6 +143,8 @@ pub(crate) struct Settings {
     /// `None` takes the node's setting.
     strict: Option<bool>,
     node_is_strict: bool,
+    /// It is to clients what a standby of PostgreSQL is.
+    pub node_is_follower: bool,
     other_region: bool,
     pub level: Level,
     /// Writes that the session has waited for.
@@ -173,7 +175,13 @@ impl Settings {
         };
         let database = given("database").unwrap_or_else(|| user.clone());
         let (user, database) = (user.into(), database.into());
-        let mut settings = Self { node_is_strict: node.strict, user, database, ..Self::default() };
+        let mut settings = Self {
+            node_is_strict: node.strict,
+            node_is_follower: node.follow.is_some(),
+            user,
+            database,
+            ..Self::default()
+        };
         settings.set_options(&given("options").unwrap_or_default())?;
         for (name, value) in parameters {
             match name.as_str() {
@@ -285,6 +293,7 @@ impl Settings {
             "idle_in_transaction_session_timeout" => shown_duration(self.idle_timeout),
             "default_transaction_isolation" => self.isolation.name().to_owned(),
             "default_transaction_read_only" => on(self.read_only),
+            "in_hot_standby" => on(self.node_is_follower),
             _ => {
                 let (name, default) =
                     find(FIXED, name).or(find(INERT, name)).ok_or(unknown(name))?;

@@ -4,7 +4,21 @@ use sqlparser::ast::{BinaryOperator, Expr, LockClause};
 
 use super::expressions::{bare, deeper};
 use super::scope::{Relation, Scope, find};
-use super::{Result, folded, refuse_any, rejected, unqualified};
+use super::{Result, Translator, folded, refuse_any, rejected, unqualified};
+
+impl Translator<'_> {
+    /// Notes what these clauses take of the items of `FROM`, from the `first` on.
+    pub(super) fn note_locks(&mut self, locks: &[LockClause], first: usize) -> Result<()> {
+        for lock in locks {
+            let of = lock.of.as_ref().map(|name| unqualified(name, "")).transpose()?;
+            let items =
+                self.items[first..].iter().filter(|it| of.as_ref().is_none_or(|of| it.0 == *of));
+            let sources = items.flat_map(|it| &self.sources[it.1.clone()]);
+            self.locked.extend(sources.map(|&it| it.into()));
+        }
+        Ok(())
+    }
+}
 
 /// Refuses a locking clause that names no item of `FROM`, or whose rows may not exist.
 pub(super) fn check_locked(lock: &LockClause, scope: &Scope, filter: Option<&Expr>) -> Result<()> {

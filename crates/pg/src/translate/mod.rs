@@ -80,6 +80,8 @@ pub(crate) struct Translation {
     pub parameters: Vec<Parameter>,
     pub fields: Vec<Field>,
     pub writes: Option<String>,
+    /// The tables and views whose rows its locking clauses take.
+    pub locked: Vec<String>,
     /// It takes the transaction's time as one more parameter.
     pub takes_time: bool,
     /// A `*` has become a list of columns.
@@ -149,6 +151,11 @@ struct Translator<'a> {
     more_rows: Vec<&'a [Token<'a>]>,
     source: &'a str,
     writes: Option<String>,
+    /// The tables and views that it has read so far.
+    sources: Vec<&'a str>,
+    /// The name of each item of a `FROM` so far, and which of those are within it.
+    items: Vec<(String, std::ops::Range<usize>)>,
+    locked: Vec<String>,
     takes_time: bool,
     has_wildcard: bool,
     references: Vec<String>,
@@ -212,6 +219,7 @@ pub(crate) fn translate(
     let Translator {
         parameters,
         writes,
+        locked,
         takes_time,
         has_wildcard,
         references,
@@ -235,6 +243,7 @@ pub(crate) fn translate(
         parameters,
         fields,
         writes,
+        locked,
         takes_time,
         has_wildcard,
         references,
@@ -285,6 +294,9 @@ impl<'a> Translator<'a> {
             more_rows: Vec::new(),
             source,
             writes: None,
+            sources: Vec::new(),
+            items: Vec::new(),
+            locked: Vec::new(),
             takes_time: false,
             has_wildcard: false,
             references: Vec::new(),

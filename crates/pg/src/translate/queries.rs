@@ -131,6 +131,7 @@ impl Translator<'_> {
             Some(OrderByKind::All(_)) => return unsupported("ORDER BY ALL"),
         };
         let has_clauses = query.limit_clause.is_some() || query.fetch.is_some() || !with.is_empty();
+        let first = self.items.len();
         let mut select = match &*query.body {
             SetExpr::Select(select) => deeper(|| self.select(select, keys, &query.locks, results))?,
             body if keys.is_empty() && !has_clauses => self.planned_body(body, results)?,
@@ -149,6 +150,9 @@ impl Translator<'_> {
                 select
             }
         };
+        if !matches!(*query.body, SetExpr::Select(_)) {
+            self.note_locks(&query.locks, first)?;
+        }
         self.limit(query, &mut select)?;
         select.is_open &= keys.is_empty() && !has_clauses;
         select.head.insert_str(0, &with);
@@ -328,7 +332,9 @@ impl Translator<'_> {
                 _ => None,
             }));
         }
+        let first = self.items.len();
         let (from, scope) = self.from(&select.from)?;
+        self.note_locks(locks, first)?;
         locks.iter().try_for_each(|lock| check_locked(lock, &scope, select.selection.as_ref()))?;
         self.scopes.push(Scope { uses: Uses::new(!groups.is_empty()), ..scope });
         let aggregates = self.counts.aggregates;

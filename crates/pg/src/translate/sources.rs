@@ -378,7 +378,7 @@ impl Translator<'_> {
     /// Only a function or a `LATERAL` query sees the `earlier` items of its `FROM`.
     fn source(&mut self, source: &TableFactor, earlier: &[&Scope]) -> Result<(String, Scope)> {
         clauses::check_source(source)?;
-        let (own, mut is_lateral) = (self.alias(), false);
+        let (own, mut is_lateral, first) = (self.alias(), false, self.sources.len());
         let (sql, mut relation, alias) = match source {
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 return deeper(|| self.joined(table_with_joins, earlier))
@@ -427,6 +427,7 @@ impl Translator<'_> {
             (relation.name, relation.schema) = (folded(&alias.name)?, None);
             relation.columns = renamed(relation.columns, alias)?;
         }
+        self.items.push((relation.name.clone(), first..self.sources.len()));
         Ok((format!("{sql} AS {own}"), Scope { is_lateral, ..Scope::of_relation(relation) }))
     }
 
@@ -464,6 +465,7 @@ impl Translator<'_> {
             ));
         }
         if let Some(table) = names::table_called(catalog, &name) {
+            self.sources.push(&table.name);
             let columns = self.table_columns(table, alias);
             let key = (0..columns.len()).filter(|&at| table.is_key(table.columns[at].id)).collect();
             return Ok((
@@ -481,6 +483,7 @@ impl Translator<'_> {
         };
         let described = self.schema.view_columns(stored).map_err(Stop::Refused)?;
         self.check_scopes(stored)?;
+        self.sources.push(stored);
         let (sql, mut columns) = self.view(stored, described.unwrap_or_default(), alias);
         for Column { name, is_bare, .. } in &mut columns {
             *is_bare = view.is_some_and(|view| names::is_bare_in_view(catalog, view, name));

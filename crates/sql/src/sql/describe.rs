@@ -2,12 +2,13 @@
 
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use meshrow_schema::Catalog;
 use rusqlite::Connection;
 use rusqlite::hooks::AuthAction;
 
-use crate::Result;
 use crate::sql::sandbox::Sandbox;
+use crate::{Footprint, Result};
 
 const COMPILE_TIME: Duration = Duration::from_secs(30);
 
@@ -44,13 +45,30 @@ impl Description {
 pub struct Describer {
     sandbox: Sandbox,
     conn: Connection,
+    /// The table of each b-tree, by its first page.
+    owners: HashMap<i64, String>,
 }
 
 impl Describer {
     pub fn new(catalog: &Catalog) -> Result<Self> {
         let mut conn = Connection::open_in_memory()?;
         catalog.statements().try_for_each(|sql| conn.execute_batch(sql))?;
-        Ok(Self { sandbox: Sandbox::install(&mut conn, false)?, conn })
+        let owners = (conn
+            .prepare("SELECT rootpage, tbl_name FROM sqlite_schema WHERE rootpage")?)
+        .query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?
+        .collect::<Result<_, _>>()?;
+        Ok(Self { sandbox: Sandbox::install(&mut conn, false)?, conn, owners })
+    }
+
+    /// It goes by the compiled program. The authorizer would miss a table that is read only through `USING`.
+    pub(crate) fn footprint(&mut self, sql: &str) -> Result<Footprint> {
+        let mut visit = self.sandbox.enter(&self.conn, Instant::now() + COMPILE_TIME, None)?;
+        let (pages, written) = visit.opened(sql)?;
+        let read = pages.iter().filter_map(|page| self.owners.get(page));
+        let mut tables = Vec::from_iter(read.chain(&written).cloned());
+        tables.sort();
+        tables.dedup();
+        Ok(Footprint { tables, written })
     }
 
     pub fn describe(&mut self, sql: &str) -> Result<Description> {

@@ -139,32 +139,20 @@ impl Sender {
 impl Forwarded {
     /// `key` is an idempotency key, with the time that it carries.
     pub fn new(
-        request: Request,
+        request: &Request,
         key: Option<(&str, Option<Micros>)>,
         schema: &Schema,
     ) -> Result<Self, ApiError> {
-        match request {
-            Request::Statements(statements) => Self::of_statements(statements, key, schema),
-            Request::Script(script) => Self::of_script(&script, schema),
-        }
-    }
-
-    /// Whether it may read or write an ordinary table.
-    pub fn is_mixed(&self) -> bool {
-        self.is_mixed
-    }
-
-    fn of_statements(
-        statements: Statements,
-        key: Option<(&str, Option<Micros>)>,
-        schema: &Schema,
-    ) -> Result<Self, ApiError> {
-        let (sender, given) = (Sender::of(&statements.caller), statements.into_given());
-        if given.iter().map(Statement::size).sum::<usize>() > MAX_FORWARDED_BYTES {
+        if request.statements().map(Statement::size).sum::<usize>() > MAX_FORWARDED_BYTES {
             return Err(too_large());
         }
-        let is_mixed = given.iter().any(|it| schema.routing().mixes(&it.sql));
-        let work = Work::Statements(Json(given));
+        let (sender, routing) = (Sender::of(request.caller()), schema.routing());
+        let mixes = |any, it: &Statement| Ok::<_, ApiError>(any || routing.mixes(&it.sql)?);
+        let is_mixed = request.statements().try_fold(false, mixes)?;
+        let work = match request {
+            Request::Statements(statements) => Work::Statements(Json(statements.given().to_vec())),
+            Request::Script(script) => Self::work_of(script, schema)?,
+        };
         let hashed = |(text, made): (&str, _)| {
             let mut bytes = postcard::to_stdvec(&work).map_err(unreadable)?;
             let statements = xxh3_64(&bytes).to_le_bytes();
@@ -176,8 +164,13 @@ impl Forwarded {
         Ok(Self { sender, key, is_mixed, work, secret })
     }
 
+    /// Whether it may read or write an ordinary table.
+    pub fn is_mixed(&self) -> bool {
+        self.is_mixed
+    }
+
     /// It is a conflict if the script relies on having been alone, since only its own node can tell that.
-    fn of_script(script: &Script, schema: &Schema) -> Result<Self, ApiError> {
+    fn work_of(script: &Script, schema: &Schema) -> Result<Work, ApiError> {
         // Its own node sees to its cancel, its token and its rate. The leader checks every step, which is all that a
         // lock asks for, and takes no script that changes the schema.
         let Script {
@@ -221,13 +214,7 @@ impl Forwarded {
         }
         let new = new.iter().map(|line| sent(line)).collect::<Result<_, _>>()?;
         let (version, undone) = (schema.catalog().version, undone.clone());
-        Ok(Self {
-            sender: Sender::of(script.lines().next().map_or(Caller::unlimited(), |it| &it.caller)),
-            key: None,
-            secret: None,
-            is_mixed: script.lines().any(|it| schema.routing().mixes(&it.statement.sql)),
-            work: Work::Script { version, steps, new, undone },
-        })
+        Ok(Work::Script { version, steps, new, undone })
     }
 
     pub fn encode(&self) -> Result<Bytes, ApiError> {

@@ -1,40 +1,96 @@
-//! Tells which statements must go to the leader of the linearizable tables.
+//! Tells where a statement must run, by what SQLite says that it touches.
+//!
+//! A column, an alias or a text may be spelt like a linearizable table. So a statement's words only show that it
+//! cannot touch one. Any other is compiled on an empty copy of the schema.
 
-use foldhash::HashSet;
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
 use meshrow_model::{ApiError, Code, Statement};
 use meshrow_schema::Catalog;
-use meshrow_schema::lexer::{Kind, Token, tokens};
+use meshrow_schema::lexer::tokenize;
+use parking_lot::{Mutex, RwLock};
 
-/// The names of one schema, in lower case.
-#[derive(Default)]
-pub struct Routing {
-    linearizable: HashSet<String>,
-    /// Other tables, and views.
-    others: HashSet<String>,
-    /// The views that read a linearizable table.
-    views: HashSet<String>,
+use crate::Describer;
+use crate::sql::caller::{first_word, words};
+
+const REMEMBERED_STATEMENTS: usize = 512;
+const REMEMBERED_SQL_BYTES: usize = 8 << 10;
+const IDLE_DESCRIBERS: usize = 4;
+
+/// The most that a statement or a transaction does with linearizable tables.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Touch {
+    #[default]
+    Nothing,
+    Reads,
+    /// It commits only if what it finds still holds: it locks rows, or expects a count of them.
+    Relies,
+    Writes,
 }
 
-fn folded(name: Token) -> String {
-    let mut name = name.unquoted();
-    name.make_ascii_lowercase();
-    name
+/// How new the linearizable rows must be that a statement finds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// Those of its own node will do.
+    Any,
+    /// They must include every write that has been acknowledged, as between `BEGIN` and `COMMIT`.
+    Current,
+    /// The same at the level `linearizable`, where the node's own schema is no proof that a table is plain.
+    CurrentSchema,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    Local,
+    /// On its own node, once that holds every linearizable write that has been acknowledged.
+    AfterClaims,
+    Leader,
+}
+
+impl Touch {
+    /// Where it runs. Only a run that `commits` changes can go to the leader, and any other is a read or a rehearsal.
+    pub fn route(self, need: Need, commits: bool) -> Route {
+        match (self, need) {
+            (Self::Relies | Self::Writes, _) if commits => Route::Leader,
+            (Self::Relies | Self::Writes, _) | (Self::Reads, Need::Current) => Route::AfterClaims,
+            (_, Need::CurrentSchema) => Route::AfterClaims,
+            (_, Need::Any) | (Self::Nothing, Need::Current) => Route::Local,
+        }
+    }
+}
+
+/// The tables that a statement opens, through views too, under the catalog's names.
+#[derive(Debug, Default)]
+pub struct Footprint {
+    /// They include the one that it writes.
+    pub tables: Vec<String>,
+    pub written: Option<String>,
+}
+
+/// The routes of one schema.
+#[derive(Default)]
+pub struct Routing {
+    catalog: Arc<Catalog>,
+    /// In lower case.
+    linearizable: HashSet<String>,
+    /// The first word of each name that may lead to such a table.
+    doubtful: HashSet<String>,
+    idle: Mutex<Vec<Describer>>,
+    known: RwLock<HashMap<String, Arc<Footprint>>>,
 }
 
 impl Routing {
-    pub(crate) fn new(catalog: &Catalog) -> Self {
-        let mut routing = Self::default();
-        for table in &catalog.tables {
-            let Self { linearizable, others, .. } = &mut routing;
-            let names = if table.is_linearizable() { linearizable } else { others };
-            names.insert(table.name.to_ascii_lowercase());
-        }
-        routing.others.extend(catalog.views.iter().map(|it| it.name.to_ascii_lowercase()));
-        let mut views = Vec::from_iter(catalog.views.iter().filter(|_| routing.has_any()));
-        while let Some(at) = views.iter().position(|it| routing.reads(&it.sql)) {
-            routing.views.insert(views.swap_remove(at).name.to_ascii_lowercase());
-        }
-        routing
+    pub(crate) fn new(catalog: &Arc<Catalog>) -> Self {
+        let tables = catalog.tables.iter().filter(|it| it.is_linearizable());
+        let linearizable: HashSet<_> = tables.map(|it| it.name.to_ascii_lowercase()).collect();
+        let views = catalog.views.iter().filter(|view| {
+            !linearizable.is_empty()
+                && catalog.named_in(&tokenize(&view.sql)).0.iter().any(|it| it.is_linearizable())
+        });
+        let names = linearizable.iter().chain(views.map(|it| &it.name));
+        let doubtful = names.map(|it| first_word(it)).collect();
+        Self { catalog: catalog.clone(), linearizable, doubtful, ..Self::default() }
     }
 
     /// Whether the schema has any linearizable table, other than the outcomes that earlier ones have left.
@@ -46,78 +102,73 @@ impl Routing {
         self.has_any() && self.linearizable.contains(&table.to_ascii_lowercase())
     }
 
-    /// Whether a statement writes such a table. There are no triggers, so it writes only the one that it names first.
-    pub fn writes(&self, sql: &str) -> bool {
-        self.has_any() && target(sql).is_some_and(|it| self.linearizable.contains(&folded(it)))
+    /// What a statement does with linearizable tables.
+    pub fn touch(&self, statement: &Statement) -> Result<Touch, ApiError> {
+        let is_doubtful = |sql: &str| {
+            words(&sql.to_ascii_lowercase()).chain([""]).any(|it| self.doubtful.contains(it))
+        };
+        if !self.has_any() || !is_doubtful(&statement.sql) {
+            return Ok(Touch::Nothing);
+        }
+        let Footprint { tables, written } = &*self.footprint(&statement.sql)?;
+        let relied_on = if statement.expect_rows.is_some() { &tables[..] } else { &[] };
+        Ok(self.touch_of(tables, relied_on, written.as_ref()))
     }
 
-    /// Whether a statement writes such a table, or makes its transaction depend on what it finds in one.
-    pub fn needs_leader(&self, statement: &Statement) -> bool {
-        self.writes(&statement.sql) || statement.expect_rows.is_some() && self.reads(&statement.sql)
-    }
-
-    fn reads(&self, sql: &str) -> bool {
-        let is_such =
-            |name: String| self.linearizable.contains(&name) || self.views.contains(&name);
-        self.has_any() && sources(sql).map(folded).any(is_such)
+    /// The same for work that reads, relies on and writes these tables.
+    pub fn touch_of(
+        &self,
+        read: &[String],
+        relied_on: &[String],
+        written: Option<&String>,
+    ) -> Touch {
+        let is_such = |table: &String| self.is_linearizable(table);
+        match () {
+            () if written.is_some_and(is_such) => Touch::Writes,
+            () if relied_on.iter().any(is_such) => Touch::Relies,
+            () if read.iter().any(is_such) => Touch::Reads,
+            () => Touch::Nothing,
+        }
     }
 
     /// Whether a statement may read or write an ordinary table.
-    pub(crate) fn mixes(&self, sql: &str) -> bool {
-        !self.others.is_empty() && has_name(sql, &self.others)
+    pub(crate) fn mixes(&self, sql: &str) -> Result<bool, ApiError> {
+        Ok(self.footprint(sql)?.tables.iter().any(|it| !self.is_linearizable(it)))
     }
-}
 
-fn has_name(sql: &str, names: &HashSet<String>) -> bool {
-    tokens(sql).any(|it| (it.is_name() || it.kind == Kind::String) && names.contains(&folded(it)))
-}
-
-/// The names that stand where a table may be read. A column or a text of the same name must not count, or a plain
-/// write would wait for the leader.
-fn sources(sql: &str) -> impl Iterator<Item = Token<'_>> {
-    const ENDS: [&str; 9] =
-        ["WHERE", "GROUP", "HAVING", "ORDER", "LIMIT", "SELECT", "VALUES", "SET", "RETURNING"];
-    // Whether it is in a `FROM` clause, at this depth of parentheses and at the outer ones.
-    let (mut is_in_from, mut outer) = (false, Vec::new());
-    let (mut may_be_next, mut was_source, mut previous) = (false, false, None::<Token>);
-    tokens(sql).filter(move |&token| {
-        let follows = |word| previous.is_some_and(|it| it.is(word));
-        let is_source = std::mem::take(&mut may_be_next);
-        if token.is("(") {
-            may_be_next = is_source && !follows("IN");
-            outer.push(std::mem::replace(&mut is_in_from, may_be_next));
-        } else if token.is(")") {
-            is_in_from = outer.pop().unwrap_or_default();
-        } else if token.is("JOIN") || token.is("FROM") && !follows("DISTINCT") {
-            (is_in_from, may_be_next) = (true, true);
-        } else if token.is_any(&ENDS) {
-            is_in_from = false;
-        } else {
-            may_be_next =
-                token.is("IN") || token.is(",") && is_in_from || token.is(".") && was_source;
+    /// A statement that cannot compile touches nothing, and its run will say why.
+    pub fn footprint(&self, sql: &str) -> Result<Arc<Footprint>, ApiError> {
+        if let Some(known) = self.known.read().get(sql) {
+            return Ok(known.clone());
         }
-        (was_source, previous) = (is_source, Some(token));
-        is_source && (token.is_name() || token.kind == Kind::String)
-    })
-}
-
-/// These three words are reserved, and no `WITH` clause before them can write.
-fn target(sql: &str) -> Option<Token<'_>> {
-    let mut rest = tokens(sql).skip_while(|it| !it.is_any(&["INTO", "UPDATE", "DELETE"]));
-    let (verb, mut name) = (rest.next()?, rest.next()?);
-    if verb.is("DELETE") {
-        name = rest.next()?;
-    } else if verb.is("UPDATE") && name.is("OR") {
-        name = rest.nth(1)?;
+        let idle = self.idle.lock().pop();
+        let mut describer = idle.map_or_else(|| Describer::new(&self.catalog), Ok)?;
+        let footprint = describer.footprint(sql).map_err(ApiError::from);
+        let mut idle = self.idle.lock();
+        if idle.len() < IDLE_DESCRIBERS {
+            idle.push(describer);
+        }
+        drop(idle);
+        let footprint = Arc::new(match footprint {
+            Err(it) if matches!(it.code, Code::BadSql | Code::Forbidden) => Footprint::default(),
+            footprint => footprint?,
+        });
+        if sql.len() <= REMEMBERED_SQL_BYTES {
+            let mut known = self.known.write();
+            if known.len() >= REMEMBERED_STATEMENTS {
+                known.clear();
+            }
+            known.insert(sql.to_owned(), footprint.clone());
+        }
+        Ok(footprint)
     }
-    if rest.next().is_some_and(|it| it.is(".")) { rest.next() } else { Some(name) }
 }
 
 /// For a change that came by any other way than through the leader.
 pub fn only_the_leader_writes(table: &str) -> ApiError {
     let message = format!(
-        "{table} is linearizable, so it cannot be written together with a schema change, or by a \
-         replay. Write it in a transaction of its own"
+        "{table} is linearizable, so it cannot be written or locked together with a schema change, \
+         or written by a replay. Do that in a transaction of its own"
     );
     ApiError::new(Code::Forbidden, message)
 }
@@ -126,50 +177,77 @@ pub fn only_the_leader_writes(table: &str) -> ApiError {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_count_goes_to_the_leader_exactly_if_it_reads_a_linearizable_table() {
-        let [linearizable, views] = ["t", "v"].map(|it| HashSet::from_iter([it.into()]));
-        let routing = Routing { linearizable, views, ..Routing::default() };
-        let is_sent = |sql: &str| routing.needs_leader(&Statement::from(sql).expecting(1));
-        for sql in [
-            "SELECT 1 FROM T",
-            "SELECT 1 FROM u JOIN w ON f(a, b), main.\"v\"",
-            "SELECT 1 FROM (u, (SELECT 1), ('t'))",
-            "UPDATE u SET a = 1 FROM w LEFT JOIN t USING (k)",
-            "DELETE FROM u WHERE k NOT IN t",
-            "WITH c AS (SELECT * FROM t) INSERT INTO u SELECT * FROM c",
-        ] {
-            assert!(is_sent(sql) && !routing.needs_leader(&sql.into()), "{sql}");
-        }
-        for sql in [
-            "UPDATE u SET t = 't', v = u.t WHERE a IN (t, 't') AND a IS DISTINCT FROM t",
-            "SELECT a, t FROM u AS t JOIN (SELECT a, v FROM w) USING (a, t) ORDER BY a, t",
-            "INSERT INTO u (a, t) VALUES (1, 't') RETURNING a, t",
-        ] {
-            assert!(!is_sent(sql), "{sql}");
+    /// The table `t` is linearizable, and the view `v` reads it. Other tables have columns of those names.
+    fn routing() -> Routing {
+        let ddl = [
+            "CREATE TABLE t (k INT PRIMARY KEY, n UNIQUE) WITH (consistency = 'linearizable')",
+            "CREATE TABLE u (k INT PRIMARY KEY, a, t, v)",
+            "CREATE TABLE w (k INT PRIMARY KEY, b)",
+            "CREATE VIEW v AS SELECT k FROM t",
+            "CREATE VIEW plain AS SELECT t FROM u",
+        ];
+        let change = meshrow_schema::plan(&Catalog::default(), &ddl).unwrap();
+        let conn = rusqlite::Connection::open_in_memory().unwrap();
+        Routing::new(&Arc::new(meshrow_schema::apply(&conn, &change).unwrap()))
+    }
+
+    #[track_caller]
+    fn assert_touch(touch: Touch, counted: Touch, statements: &[&str]) {
+        let routing = routing();
+        for &sql in statements {
+            assert!(!routing.footprint(sql).unwrap().tables.is_empty(), "{sql}");
+            assert_eq!(routing.touch(&sql.into()), Ok(touch), "{sql}");
+            assert_eq!(routing.touch(&Statement::from(sql).expecting(1)), Ok(counted), "{sql}");
         }
     }
 
     #[test]
-    fn a_statement_goes_to_the_leader_exactly_if_its_target_is_linearizable() {
-        let routing =
-            Routing { linearizable: HashSet::from_iter(["t".into()]), ..Routing::default() };
-        for sql in [
-            "insert into T values (1)",
-            "REPLACE/**/INTO main.\"t\"(k) VALUES (1)",
-            "WITH replace AS (SELECT 'update u') UPDATE OR IGNORE [t] SET v = 1",
-            "UPDATE 'main' . 't' SET v = 1",
-            "DELETE FROM t",
-        ] {
-            assert!(routing.writes(sql), "{sql}");
-        }
-        for sql in [
-            "INSERT INTO u SELECT * FROM t WHERE 1 ON CONFLICT DO UPDATE SET t = 1",
+    fn a_count_goes_to_the_leader_exactly_if_it_reads_a_linearizable_table() {
+        let reading = [
+            "SELECT 1 FROM T",
+            "SELECT count(*) FROM t WHERE n = ?",
+            "SELECT 1 FROM u JOIN w ON a = b, main.\"v\"",
+            "SELECT 1 FROM (u, (SELECT 1), ('t'))",
+            "SELECT a FROM u JOIN t USING (k)",
+            "UPDATE u SET a = 1 FROM w JOIN t USING (k)",
             "UPDATE u SET v = 1 FROM t",
+            "DELETE FROM u WHERE (k, a) NOT IN t",
+            "WITH c AS (SELECT * FROM t) INSERT INTO w SELECT * FROM c",
+            "INSERT INTO w SELECT * FROM t",
+            "INSERT INTO w SELECT * FROM t WHERE 1 ON CONFLICT DO UPDATE SET b = 1",
             "SELECT 'into' FROM t -- DELETE FROM t",
-            "DELETE",
-        ] {
-            assert!(!routing.writes(sql), "{sql}");
+        ];
+        assert_touch(Touch::Reads, Touch::Relies, &reading);
+        let naming = [
+            "UPDATE u SET t = 't', v = u.t WHERE a IN (t, 't') AND a IS DISTINCT FROM t",
+            "SELECT a, t FROM u AS t JOIN (SELECT k, b AS v FROM w) USING (k, v) ORDER BY a, t",
+            "INSERT INTO u (k, t) VALUES (1, 't') RETURNING a, t",
+            "WITH t AS (SELECT 1) UPDATE u SET a = (SELECT count(*) FROM t)",
+            "SELECT t FROM plain",
+        ];
+        assert_touch(Touch::Nothing, Touch::Nothing, &naming);
+    }
+
+    #[test]
+    fn a_statement_goes_to_the_leader_exactly_if_its_target_is_linearizable() {
+        let writing = [
+            "insert into T values (1, 2)",
+            "REPLACE/**/INTO main.\"t\"(k) VALUES (1)",
+            "WITH replace AS (SELECT 'update u') UPDATE OR IGNORE [t] SET n = 1",
+            "UPDATE 'main' . 't' SET n = 1",
+            "; DELETE FROM t",
+            "DELETE FROM t WHERE 0",
+        ];
+        assert_touch(Touch::Writes, Touch::Writes, &writing);
+        for sql in ["DELETE", "DELETE t", "EXPLAIN DELETE FROM t", "DROP TABLE t"] {
+            assert_eq!(routing().touch(&sql.into()), Ok(Touch::Nothing), "{sql}");
         }
+    }
+
+    #[test]
+    fn a_statement_mixes_only_if_it_opens_an_ordinary_table() {
+        let mixes = |sql| routing().mixes(sql).unwrap();
+        assert!(mixes("DELETE FROM t WHERE k IN plain") && mixes("DELETE FROM u"));
+        assert!(!mixes("UPDATE t AS u SET n = 'w' WHERE k IN v"));
     }
 }

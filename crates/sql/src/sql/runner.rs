@@ -18,8 +18,8 @@ use crate::workspace::memo::Uses;
 use crate::workspace::passing::{Access, replay};
 use crate::workspace::queried::Queries;
 use crate::{
-    Caller, Collected, Error, Input, Limits, Line, Result, RowSink, Schema, Script, Seen,
-    Statements, Step,
+    Caller, Collected, Error, Input, Limits, Line, Need, Result, Route, RowSink, Schema, Script,
+    Seen, Statements, Step, Touch,
 };
 
 /// A client's transaction.
@@ -69,17 +69,26 @@ impl Request {
         }
     }
 
-    /// Whether it writes or locks a linearizable table, or depends on a count of its rows.
-    pub fn needs_leader(&self, schema: &Schema) -> bool {
+    /// Its statements, as SQLite will get them.
+    pub(crate) fn statements(&self) -> Box<dyn Iterator<Item = &Statement> + '_> {
+        match self {
+            Self::Statements(statements) => Box::new(statements.converted()),
+            Self::Script(script) => Box::new(script.lines().map(|it| &it.statement)),
+        }
+    }
+
+    /// Where it commits.
+    pub fn route(&self, schema: &Schema) -> Result<Route, ApiError> {
         let routing = schema.routing();
-        routing.has_any()
-            && match self {
-                Self::Statements(it) => it.given().iter().any(|it| routing.needs_leader(it)),
-                Self::Script(it) => {
-                    it.locks.iter().any(|it| routing.is_linearizable(it))
-                        || it.lines().any(|it| routing.needs_leader(&it.statement))
-                }
-            }
+        if !routing.has_any() {
+            return Ok(Route::Local);
+        }
+        let locked = routing.touch_of(&[], self.locks(), None);
+        let touch = self.statements().try_fold(locked, |most, it| match most {
+            Touch::Writes => Ok(most),
+            _ => routing.touch(it).map(|touch| touch.max(most)),
+        })?;
+        Ok(touch.route(Need::Any, true))
     }
 
     /// Fails if a result is not what its statement [expects](Statement::expecting).
@@ -127,6 +136,7 @@ pub struct Runner<'a> {
     schema: &'a Schema,
     capture: &'a Capture,
     result_bytes: usize,
+    is_leader: bool,
     /// If present, it gets the count of row changes at the end of each of a request's statements.
     pub ends: Option<Vec<u64>>,
     /// They need `ends`.
@@ -166,6 +176,7 @@ impl<'a> Runner<'a> {
             schema,
             capture,
             result_bytes,
+            is_leader: limits.is_linearizable,
             ends: None,
             queries: Queries::default(),
             recalls: false,
@@ -173,6 +184,11 @@ impl<'a> Runner<'a> {
     }
 
     pub fn request(&mut self, request: &Request) -> Result<Vec<StatementResult>> {
+        // Only the leader can tell whether such a lock has held.
+        let is_unseen = |it: &&String| !self.is_leader && self.schema.routing().is_linearizable(it);
+        if let Some(table) = request.locks().iter().find(is_unseen) {
+            return Err(Error::Client(crate::only_the_leader_writes(table)));
+        }
         self.capture.hold_to(request.caller());
         let results = match request {
             Request::Statements(statements) => {

@@ -406,6 +406,23 @@ impl Visit<'_> {
         Ok(description)
     }
 
+    /// The first pages of the b-trees that a statement would open to read, and the table that it would write.
+    pub fn opened(&mut self, sql: &str) -> Result<(Vec<i64>, Option<String>)> {
+        let sql = format!("EXPLAIN {}", policy::skip_trivia(sql));
+        let compiled = budget::confine(|| self.compile(&sql)).map_err(Error::Client)?;
+        let Compiled { mut prepared, facts, .. } = compiled.map_err(|error| self.explain(error))?;
+        let (mut program, mut pages) = (prepared.run([])?, Vec::new());
+        while program.step()? {
+            if let ValueRef::Text(b"OpenRead" | b"ReopenIdx") = program.get(1)
+                && let ValueRef::Integer(page) = program.get(3)
+            {
+                pages.push(page);
+            }
+        }
+        // A cell that SQLite was denied the memory for reads as empty.
+        budget::refusal().map_or(Ok((pages, facts.written)), |it| Err(Error::Client(it)))
+    }
+
     /// What a statement would read and write.
     pub fn access(&mut self, catalog: &Catalog, sql: &str) -> Result<Arc<Access>> {
         if let Some(compiled) = self.sandbox.recent.get(sql) {

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::rows::layout::Layout;
 use crate::sql::numbering;
-use crate::{Caller, Routing, budget};
+use crate::{Caller, Routing, Touch, budget};
 
 /// The memory for reading one byte of a statement, at worst.
 const MEMORY_FOR_BYTE: usize = 40;
@@ -39,7 +39,7 @@ pub struct Schema {
     spells_out_columns: bool,
     hash: OnceLock<u128>,
     normaliser: OnceLock<Normaliser>,
-    routing: OnceLock<Routing>,
+    routing: Arc<OnceLock<Routing>>,
     layouts: OnceLock<Vec<Arc<Layout>>>,
 }
 
@@ -87,7 +87,8 @@ impl Schema {
     /// The same schema, for a translation in which a `*` has become a list of columns.
     pub fn spelling_out_columns(&self) -> Arc<Self> {
         let (catalog, base) = (self.catalog.clone(), self.base.clone());
-        Arc::new(Self { catalog, base, spells_out_columns: true, ..Self::default() })
+        let routing = self.routing.clone();
+        Arc::new(Self { catalog, base, routing, spells_out_columns: true, ..Self::default() })
     }
 
     /// Stands for whichever schema has this version, for a statement that names nothing.
@@ -321,8 +322,10 @@ impl Statements {
         &self.given
     }
 
-    pub(crate) fn into_given(self) -> Vec<Statement> {
-        self.given
+    /// As they were converted.
+    pub(crate) fn converted(&self) -> impl Iterator<Item = &Statement> {
+        let changed = |at: usize| self.converted.as_ref().and_then(|it| it.1[at].as_ref());
+        self.given.iter().enumerate().map(move |(at, given)| changed(at).unwrap_or(given))
     }
 
     /// As the previous release spelled them for the hash of an idempotency key.
@@ -345,9 +348,12 @@ impl Statements {
             Some((made_for, changed)) if **made_for == *schema => {
                 Ok(Cow::Borrowed(changed[at].as_ref().unwrap_or(&self.given[at])))
             }
-            // It would have gone to the leader. Here it could find no row, and so pass the capture.
-            _ if schema.routing().needs_leader(&self.given[at]) => Err(changed()),
-            _ => schema.fit(&self.given[at], None, &self.caller),
+            _ => {
+                let statement = schema.fit(&self.given[at], None, &self.caller)?;
+                // It would have gone to the leader. Here it could find no row, and so pass the capture.
+                let is_local = schema.routing().touch(&statement)? < Touch::Relies;
+                is_local.then_some(statement).ok_or_else(changed)
+            }
         }
     }
 }

@@ -246,7 +246,9 @@ impl Rehearsal {
 
     fn enforce_unique_for(&mut self, line: &Line) -> Result<()> {
         let workspace = self.workspace.as_ref().expect("a rehearsal has its workspace");
-        if !self.is_unique && workspace.tables.routing().writes(&line.statement.sql) {
+        let touch =
+            || workspace.tables.routing().touch(&line.statement).map_err(crate::Error::Client);
+        if !self.is_unique && touch()? == crate::Touch::Writes {
             workspace.enforce_unique()?;
             self.is_unique = true;
         }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqC
 
 use arc_swap::ArcSwapOption;
 use meshrow_core::fleet_state::{Advance, FleetState};
+use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
 use meshrow_model::{ApiError, Code};
@@ -110,6 +111,10 @@ impl Shown {
     /// Whether a read that began now would get no token, since the file is being [replaced](Self::replace).
     pub fn is_going_back(&self) -> bool {
         self.is_going_back.load(SeqCst)
+    }
+
+    pub fn frontier(&self) -> Vec<HlcTimestamp> {
+        self.latest.lock().fleet_state.frontier()
     }
 
     pub fn begin_reading(&self) -> Reading {

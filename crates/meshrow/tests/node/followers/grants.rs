@@ -96,6 +96,26 @@ fn no_byte_of_another_table_reaches_it_or_stays_once_its_grant_is_narrowed() {
     });
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn sessions_of_the_postgres_port_see_the_tables_of_a_wider_grant() {
+    let site = site(1);
+    let node = site.at("f0");
+    let follower = As(&node, "ops");
+    follower.post(&write(&site, 0), json!("SELECT 1")).rows();
+    let mut config: tokio_postgres::Config = site.node("f0").unwrap().pg.parse().unwrap();
+    let connect = config.user("ops").password(format!("ops{TAIL}")).connect(tokio_postgres::NoTls);
+    let (client, connection) = connect.await.unwrap();
+    tokio::spawn(connection);
+    let bills = "SELECT id FROM bills";
+    client.query(bills, &[]).await.unwrap_err();
+
+    reload(&site, "n0", &tokens("routes,certs,bills"));
+    follower.post(&write(&site, 5000), json!("SELECT 1")).rows();
+    eventually("it gets the table", || follower.query(bills).status == 200);
+    follower.post(&write(&site, 10_000), json!("SELECT 1")).rows();
+    assert_eq!(client.query(bills, &[]).await.unwrap().len(), 6000);
+}
+
 #[test]
 fn a_revoked_token_ends_an_open_stream_and_a_new_one_needs_no_restart() {
     let site = site(1);

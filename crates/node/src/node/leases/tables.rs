@@ -202,7 +202,7 @@ pub(super) fn lease_in(row: &[Value]) -> Option<LeaseId> {
 
 impl Node {
     pub(super) async fn swept_tables(&self) -> Result<Arc<Tables>, ApiError> {
-        let number = self.schema_number();
+        let number = self.schema_edition();
         if let Some((_, known)) = self.0.leases.tables.lock().clone().filter(|it| it.0 == number) {
             return Ok(known);
         }

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use self::rate::Rate;
 use self::reach::Reach;
+pub(crate) use self::reach::{first_word, words};
 use crate::Schema;
 
 const DENIED: &str = "permission denied: ";

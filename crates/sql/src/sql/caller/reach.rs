@@ -36,12 +36,12 @@ pub(super) struct Reach {
 }
 
 /// Runs of ASCII letters, digits and underscores. However SQL quotes a name, its words stay whole.
-pub(super) fn words(text: &str) -> impl Iterator<Item = &str> {
+pub(crate) fn words(text: &str) -> impl Iterator<Item = &str> {
     text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_').filter(|it| !it.is_empty())
 }
 
 /// It is empty for a name that has none, which any statement may then hold.
-pub(super) fn first_word(name: &str) -> String {
+pub(crate) fn first_word(name: &str) -> String {
     words(name).next().unwrap_or_default().to_ascii_lowercase()
 }
 

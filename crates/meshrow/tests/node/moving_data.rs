@@ -7,7 +7,7 @@ use std::process::Command;
 use rusqlite::Connection;
 use serde_json::json;
 
-use crate::harness::{BINARY, TestFleet, numbers};
+use crate::harness::{BINARY, TestFleet, eventually, numbers};
 use crate::process::{self, Process};
 
 /// Runs a command in `dir`, and gives its remarks, or its error if it fails.
@@ -40,6 +40,40 @@ fn a_backup_founds_a_new_fleet_or_gives_a_new_node_a_head_start() {
     joiner.http.await_health();
     assert_eq!(joiner.http.count(), 1000);
     assert_eq!(joiner.http.members().len(), 4);
+}
+
+/// n1 updates two rows that n0 has deleted. An insert by n2, which is older than that update, later brings one back.
+#[test]
+fn a_backup_lacks_a_late_update_of_a_deleted_row_and_its_node_gets_that_if_the_row_returns() {
+    let (fleet, temp) = (TestFleet::up(3, 1), tempfile::tempdir().unwrap());
+    let (node, dir) = (fleet.n(0), temp.path());
+    node.write("INSERT INTO items VALUES (1, 'old'), (2, 'old')").ok();
+    fleet.converge();
+    fleet.partition("n1").unwrap();
+    fleet.n(2).rows_after(&node.write("DELETE FROM items").token(), "SELECT 1");
+    fleet.partition("n2").unwrap();
+    fleet.n(2).write("INSERT INTO items VALUES (1, 'new')").ok();
+    fleet.kill("n2").unwrap();
+    let update = fleet.n(1).write("UPDATE items SET value = 'PRIVATE'").token();
+    fleet.heal().unwrap();
+    assert_eq!(node.rows_after(&update, "SELECT * FROM items"), json!([]));
+    meshrow(dir, &format!("backup saved.db --url {}", node.url)).unwrap();
+    assert!(!fs::read(dir.join("saved.db")).unwrap().windows(7).any(|it| it == b"PRIVATE"));
+
+    meshrow(dir, "restore saved.db --dir joiner").unwrap();
+    let seed = fleet.node("n0").unwrap();
+    let secret = format!("--secret-file={}", seed.dir.with_file_name("secret").display());
+    let joiner = Process::start(&dir.join("joiner"), &[&secret, &format!("--seed={}", seed.peer)]);
+    joiner.http.await_health();
+    fleet.start("n2").unwrap();
+    for node in [&node, &joiner.http] {
+        eventually("the row is back", || {
+            let reply = node.query("", "SELECT * FROM items");
+            let is_back = reply.status == 200 && reply.rows() != json!([]);
+            assert!(!is_back || reply.rows() == json!([[1, "PRIVATE"]]), "{}", reply.body);
+            is_back
+        });
+    }
 }
 
 #[test]

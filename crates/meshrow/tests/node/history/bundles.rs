@@ -104,7 +104,7 @@ fn a_bundle_names_the_tokens_that_wrote_in_it() {
     assert_eq!(each(&found["transactions"], "undoable"), json!([false]));
 }
 
-/// Claims wait for each new leader, so its first bundle has rows.
+/// Claims wait for each new leader, so its first bundle may have rows.
 #[test]
 fn the_feed_adds_up_to_the_tables_through_changes_of_leader() {
     let (fleet, stop) = (with_hosts(TestFleet::up(3, 3)), AtomicBool::new(false));

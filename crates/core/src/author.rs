@@ -188,6 +188,7 @@ impl Author {
                 deps.extend(fleet_state.unretired().filter_map(|(_, member)| member.started));
                 deps.push(fleet_state.decree_stamp());
             }
+            Control::Chosen(_) => fleet_state.has_format_7().then_some(())?,
             Control::Key(key) => {
                 let member = fleet_state.origins().get(&self.origin)?.member;
                 fleet_state.awaits_key(member, *key).then_some(())?;

@@ -74,6 +74,9 @@ pub enum Control {
     Resigns(bool),
     /// The marker of a [reservation](crate::reservation). Since format 6.
     Reservation,
+    /// An operator has chosen one side's rows of this table, so members may have replaced theirs with no
+    /// transaction. It ends the change feeds that follow that table. Since format 7.
+    Chosen(crate::rows::TableId),
 }
 
 impl Control {

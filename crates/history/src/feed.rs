@@ -47,6 +47,8 @@ pub enum Gap {
     /// The cursor has passed a schema change that renamed a table into the consumer's view, or out.
     Renamed,
     NamesForgotten,
+    /// The cursor has passed an operator's choice of rows for a table that the consumer follows.
+    Chosen,
 }
 
 impl Gap {
@@ -61,6 +63,9 @@ impl Gap {
             Self::Renamed => {
                 "a table was renamed to or from a name that this feed follows, so that name now \
                  stands for other rows"
+            }
+            Self::Chosen => {
+                "`meshrow choose` may have replaced rows of a table that this feed follows"
             }
             Self::NamesForgotten => {
                 "the schema has changed so often that this node cannot tell what the tables were called"

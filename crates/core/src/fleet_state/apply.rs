@@ -49,6 +49,7 @@ impl FleetState {
             }
             Some(Control::Found { .. } | Control::FoundInFormat1 { .. } | Control::Reservation) => {
             }
+            Some(Control::Chosen(_)) => {}
             Some(Control::Understands(format)) => origin.understands = *format,
             Some(Control::Resigns(resigns)) => origin.resigns = *resigns,
             Some(Control::Key(key)) => self.note_key(author, (stamp, *key)),

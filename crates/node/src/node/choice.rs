@@ -1,7 +1,8 @@
 //! Tables whose rows differ between nodes: refusing them, and an operator's choice of a side.
 
 use meshrow_api::{ApiError, Chosen, ChosenNode, Code};
-use meshrow_core::control::MemberInfo;
+use meshrow_core::control::{Control, MemberInfo};
+use meshrow_core::engine::Action;
 use meshrow_core::ids::MemberId;
 use meshrow_core::rows::TableId;
 use meshrow_disk::{Order, Outcome};
@@ -73,6 +74,10 @@ impl Node {
             }
             nodes.push(node);
         }
+        // Even if no row was replaced now, an earlier try may have stopped before this.
+        let chosen = Action::Author(Control::Chosen(table));
+        let is_told = self.0.engine.inspect(move |running| running.run.perform(chosen)).await;
+        is_told.ok_or_else(|| self.not_ready())?;
         for member in done {
             steps.spawn(self.clone().step(member, Order::Accept { table }));
         }

@@ -8,6 +8,7 @@ use serde_json::json;
 use super::{ALL, MANY, WRONG, await_refusals, choose, damage, filled, start};
 use crate::catch_up::counter;
 use crate::harness::{BINARY, Http, StopOnDrop, TestFleet, eventually, numbers};
+use crate::history::{cursor_of, feed_lines};
 
 fn run(node: &Http, args: &[&str]) -> Output {
     Command::new(BINARY).args(args).args(["--url", &node.url]).output().unwrap()
@@ -30,6 +31,32 @@ fn a_wrong_choice_can_be_taken_back() {
     assert!(run(&node, &["exec", "--file", file]).status.success());
     fleet.converge();
     assert_eq!(fleet.n(2).rows(ALL), right);
+}
+
+/// A consumer may have read the wrong rows on one node, and follow the feed on any other.
+#[test]
+fn a_choice_is_a_gap_in_every_feed_that_follows_its_table() {
+    let (fleet, others) = (filled(3, 2), "CREATE TABLE others (id INT PRIMARY KEY)");
+    fleet.n(0).migrate(others).ok();
+    fleet.converge();
+    let cursor = cursor_of(&fleet.n(2));
+    damage(&fleet, &[2], WRONG);
+    await_refusals(&fleet, &[2]);
+    assert!(run(&fleet.n(0), &["choose", "n0", "items"]).status.success());
+    fleet.n(0).write("INSERT INTO others VALUES (1)").ok();
+    fleet.n(0).write("INSERT INTO items VALUES (3, 3)").ok();
+    fleet.converge();
+    for node in fleet.all() {
+        let first = |table: &str, from: &str| {
+            let mut lines = feed_lines(&node, &format!("table={table}&from={from}"));
+            lines.find(|it| it.get("gap").or(it.get("row")).is_some()).unwrap()
+        };
+        assert_eq!(first("others", &cursor)["row"]["key"]["id"], 1);
+        let gap = first("items", &cursor)["gap"].take();
+        assert!(gap["reason"].as_str().is_some_and(|it| it.contains("meshrow choose")), "{gap}");
+        node.write("REPLACE INTO items VALUES (4, random())").ok();
+        assert_eq!(first("items", gap["from"].as_str().unwrap())["row"]["key"]["id"], 4);
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code, FeedGap, FeedLine};
+use meshrow_core::control::Control;
 use meshrow_core::mapped;
 use meshrow_core::token::Token;
 use meshrow_core::txn::Txn;
@@ -17,7 +18,7 @@ use meshrow_store::{Caller, Schema, SchemaHistory, budget};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::audience::Audience;
+use self::audience::{Audience, Share};
 use self::lines::Lines;
 use super::{Node, internal, unblock};
 use crate::block_in_place;
@@ -302,6 +303,11 @@ impl Consumer {
                 is_renamed = self.audience.is_changed_by(names, version);
                 self.audience.move_to(names, version);
             }
+        }
+        if let Some(&Control::Chosen(id)) = txn.control()
+            && let Share::Row = self.audience.share(id, schema.catalog().table_by_id(id))
+        {
+            return Err(End::Gap(Gap::Chosen));
         }
         if !step.rows.is_empty() {
             self.lines.put_transaction(&step, schema.catalog(), &self.audience).await?;

@@ -21,6 +21,6 @@ if the identity shows that the fleet has all that the node held, since a flipped
 **Damage to the catalog or the versions.** Staged on a small disk, one bad page in either made the salvage list nothing. It now [makes an unreadable catalog again](salvage_by_newer_catalog_invents_values.md).
 It also reads the queue of versions from both ends, and goes on without a run that fails. The two tests `unsent_writes_that_outgrew_the_log_…` fail without that.
 
-**What remains.** If a write's own versions are destroyed, nothing says that its row is unsent. It is then only in `set-aside/`, as it is if SQLite's own list of tables is destroyed. The status says so.
+**What remains.** A write whose own versions are destroyed is [found only if the fleet has not changed its row too](damaged_versions_hide_unsent_rows.md). Otherwise it is only in `set-aside/`, as it is if SQLite's own list of tables is destroyed. The status says so.
 
 **Tests.** The first two in `damage::salvage`.

@@ -17,6 +17,7 @@ The bytes in the two blocks are gone, and no fix can bring them back. Only a sec
 so zeros in the parity's place now count as a cut batch too. That costs no write. `outside::losses` stages both cases on a disk whose power is cut.
 
 **What remains.** A disk that returns the very bytes of before the batch, or a file that ends just there, leaves no trace if `log/synced` is as old. That disk equals one whose power failed a moment earlier.
+An independent test staged that, and `known_issue_a_disk_that_confirms_the_last_batch_and_then_drops_it_leaves_no_trace` shows it. Writing `log/synced` out with each batch would give a warning, but not the write, and only if the disk kept that one. It would double the disk's operations for each commit, so it was not built.
 A damaged record's idempotency key is lost with it.
 
 **Tests.** `a_last_batch_that_is_damaged_after_a_power_cut_is_not_dropped_in_silence`, and the one in `stranded/cuts.rs`.

@@ -57,6 +57,22 @@ fn a_lost_first_byte_of_a_header_is_a_torn_write() {
     assert_eq!(outcome, torn_at(start));
 }
 
+/// The files are then just those of a power cut before that batch, since `synced` is not synced with it.
+#[test]
+fn known_issue_a_disk_that_confirms_the_last_batch_and_then_drops_it_leaves_no_trace() {
+    let (dir, id) =
+        (tempfile::tempdir().unwrap(), |version| TxnId { origin: OriginId(1), version });
+    let mut log = Log::create(dir.path(), 1, Options::default()).unwrap();
+    log.append(id(1), &[b"kept"], b"").and_then(|_| log.sync()).unwrap();
+    let files = ["synced".into(), format!("{:016x}.log", 0)].map(|name| dir.path().join(name));
+    let (before, end) = (files.each_ref().map(|it| fs::read(it).unwrap()), log.end());
+    log.append(id(2), &[b"confirmed"], b"").and_then(|_| log.sync()).unwrap();
+    drop(log);
+    files.iter().zip(before).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    let (log, findings) = Log::open(dir.path(), Options::default()).unwrap().unwrap();
+    assert_eq!((log.end(), findings), (end, Findings { torn: false, damage: Vec::new() }));
+}
+
 #[test]
 fn zeros_without_a_parity_hide_nothing_in_a_log_of_the_first_release() {
     for is_first_release in [false, true] {

@@ -377,7 +377,22 @@ fn strand_unproven(
     let Some((catalog, follows)) = catalog_of_damaged(dir, &conn)? else { return Ok(()) };
     let basis =
         Basis { catalog, decree: live.decree.filter(|_| follows), is_unproven: true, ..live };
-    stranded::keep_from_file(dir, &conn, &basis, fleet)
+    stranded::keep_from_file(dir, &conn, &basis, fleet)?;
+    let has_versions = meshrow_store::for_each_remembered(&conn, |_| false, |_, _| Ok(())).is_ok();
+    let bookmarks = Bookmarks::from_meta(|key| meshrow_store::read_meta(&conn, key));
+    let (false, true, Ok(Some(Bookmarks { saved, .. }))) = (has_versions, follows, bookmarks)
+    else {
+        return Ok(());
+    };
+    let present = meshrow_store::open_to_read(&dir.db_path())?;
+    present.execute_batch("BEGIN")?;
+    let pruned = pruned_to((&present, fleet))?;
+    stranded::keep_differences(
+        dir,
+        (&conn, &saved.fleet_state),
+        (&present, fleet),
+        (&basis, pruned),
+    )
 }
 
 /// Whether the rows whose versions a file has forgotten are surely in `fleet`.

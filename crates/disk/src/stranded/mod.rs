@@ -9,6 +9,7 @@ mod basis;
 pub mod cuts;
 mod descent;
 pub mod describe;
+mod differences;
 mod discard;
 mod earlier;
 pub mod given_up;
@@ -35,6 +36,7 @@ use rusqlite::{Connection, ErrorCode, Row};
 
 pub use self::basis::Basis;
 pub use self::descent::Descent;
+pub use self::differences::keep_differences;
 pub use self::earlier::{disown, infer_basis};
 pub use self::replay::Replay;
 use self::replay::record;

@@ -64,7 +64,29 @@ impl Lockout {
         wait_for(index, libc::F_WRLCK, WRITE_AND_CHECKPOINT)?;
         lockout.main.locks().lends.store(true, SeqCst);
         lockout.main.locks().reads.turn_on(index);
+        lockout.keep_index_in_place()?;
         Ok(lockout)
+    }
+
+    /// Every read stores to the index through a map. On Btrfs that takes new room, and so ends the process on a full
+    /// disk, unless the file was marked while it was empty. SQLite too empties an index that nobody has open.
+    fn keep_index_in_place(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        if let Some(index) = self.index.as_deref()
+            && rustix::fs::fstatfs(index)
+                .is_ok_and(|it| it.f_type as u32 == libc::BTRFS_SUPER_MAGIC as u32)
+            && let Ok(flags) = rustix::fs::ioctl_getflags(index)
+            && !flags.contains(rustix::fs::IFlags::NOCOW)
+            && self.frames_shown() == 0
+            && set_lock(index, libc::F_WRLCK, IN_USE).is_ok()
+        {
+            // If either fails, the index works as it did.
+            if index.set_len(0).is_ok() {
+                let _ = rustix::fs::ioctl_setflags(index, flags | rustix::fs::IFlags::NOCOW);
+            }
+            set_lock(index, libc::F_UNLCK, IN_USE)?;
+        }
+        Ok(())
     }
 
     /// Removes an index and an empty log that another user's program has made while they were missing.

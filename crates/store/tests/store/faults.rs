@@ -213,20 +213,48 @@ fn a_recovered_file_that_gets_no_commit_gives_back_the_room_of_its_journals_when
     assert!(taken() < 100 * PAGE as u64, "{}", taken());
 }
 
-/// Such a write would end the process on a full disk. Mounting takes root, and a kernel that has XFS.
-#[test]
-fn a_file_whose_blocks_a_copy_may_share_is_not_written_through_a_map() {
-    let (dir, run) = (tempfile::tempdir().unwrap(), |script: &str, dir: &Path| {
-        let status = Command::new("sh").args(["-ec", script]).current_dir(dir).status();
-        status.unwrap().success()
-    });
-    let mount = "truncate -s 300M image; mkfs.xfs -q image; mkdir disk; mount -o loop image disk";
-    if !run(mount, dir.path()) {
-        return eprintln!("skipped, since XFS cannot be mounted here");
+/// A new file system of this kind at `disk`, which is unmounted when this is dropped.
+struct Mount(TempDir);
+
+impl Mount {
+    fn new(kind: &str) -> Self {
+        let mount = Self(tempfile::tempdir().unwrap());
+        let make = format!("truncate -s 300M image; mkfs.{kind} -q image; mkdir disk");
+        assert!(mount.run(&format!("{make}; mount -o loop image disk")));
+        mount
     }
-    let path = dir.path().join("disk/data.db");
-    let file = fs::write(&path, [1; PAGE]).and_then(|()| Mapped::open(&path));
-    assert!(run("umount --lazy disk", dir.path()));
-    let file = file.unwrap();
+
+    fn run(&self, script: &str) -> bool {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(self.0.path()).status();
+        status.is_ok_and(|it| it.success())
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        self.run("umount --lazy disk");
+    }
+}
+
+/// Such a write would end the process on a full disk.
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn a_file_whose_blocks_a_copy_may_share_is_not_written_through_a_map() {
+    let mount = Mount::new("xfs");
+    let path = mount.0.path().join("disk/data.db");
+    let file = fs::write(&path, [1; PAGE]).and_then(|()| Mapped::open(&path)).unwrap();
     assert!(file.bytes(0, PAGE).unwrap().is_some() && file.place(0, PAGE).is_none());
+}
+
+/// SQLite always writes it through a map.
+#[test]
+#[ignore = "needs root, to mount a disk"]
+fn the_index_of_the_wal_needs_no_new_room_on_btrfs_also_if_an_earlier_release_made_it() {
+    let mount = Mount::new("btrfs");
+    for before in ["true", "rm disk/data.db-shm; head -c 32768 /dev/zero > disk/data.db-shm"] {
+        assert!(mount.run(before));
+        let db = Database::open(&mount.0.path().join("disk/data.db")).unwrap();
+        assert!(mount.run("lsattr disk/data.db-shm | cut -d ' ' -f 1 | grep -q C"), "{before}");
+        db.close().unwrap();
+    }
 }

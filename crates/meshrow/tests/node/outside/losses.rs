@@ -217,6 +217,53 @@ fn salvaged_after(steps: &[&str]) -> TestFleet {
 }
 
 #[test]
+fn unsent_writes_whose_own_versions_are_damaged_are_stranded_by_how_their_rows_differ() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, home) = (fleet.n(2), dir(&fleet, "n2"));
+    node.migrate("CREATE TABLE t (k INT PRIMARY KEY, a, b)").ok();
+    node.write("INSERT INTO t VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3), (4, 4, 4), (5, 5, 5)").ok();
+    eventually("it has spread", || {
+        (0..2).all(|at| {
+            fleet
+                .n(at)
+                .query("", "SELECT 'rows: ' || count(*) AS n FROM t")
+                .body
+                .contains("rows: 5")
+        })
+    });
+    crate::members::await_voters(&fleet, 3);
+    fleet.partition("n2").unwrap();
+    for sql in [
+        "INSERT INTO t VALUES (6, 6, 6)",
+        "UPDATE t SET a = 0 WHERE k = 1",
+        "DELETE FROM t WHERE k = 2",
+    ] {
+        node.write(sql).ok();
+    }
+    // These rows differ too, but by no write of n2's.
+    for sql in [
+        "INSERT INTO t VALUES (7, 7, 7)",
+        "UPDATE t SET b = 0 WHERE k = 3",
+        "DELETE FROM t WHERE k = 4",
+    ] {
+        fleet.n(0).write(sql).ok();
+    }
+    fleet.stop("n2").ok();
+    fs::remove_dir_all(home.join("log")).unwrap();
+    damage_last_page(&home.join("data.db"), "_meshrow_recent");
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    node.await_health();
+    eventually("it has salvaged", || home.join("set-aside/0001/salvaged").exists());
+    let replay = |options| node.post(&format!("/v1/stranded/replay{options}"), "").ok();
+    assert_eq!(
+        [replay("")["transactions"].clone(), replay("?force=true")["transactions"].clone()],
+        [0, 1]
+    );
+    let rows = json!([[1, 0, 1], [3, 3, 0], [5, 5, 5], [6, 6, 6], [7, 7, 7]]);
+    eventually("it has both sides' writes", || node.rows("SELECT * FROM t ORDER BY k") == rows);
+}
+
+#[test]
 fn a_file_without_its_catalog_is_salvaged_by_the_schema_that_it_had() {
     let fleet = salvaged_after(&["RENAME a TO x", "RENAME b TO a", "RENAME x TO b", "ADD d"]);
     let node = fleet.n(2);

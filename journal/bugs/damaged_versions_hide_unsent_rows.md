@@ -6,7 +6,7 @@
 
 **Cause.** The salvage found unsent rows only by their versions.
 
-**Fix.** If the versions cannot all be read, it also compares each row with the fleet's. Where the damaged file held every change that the fleet has made to a row, a difference must be an unsent write. Those are stranded as one transaction, which only `--force` replays.
+**Fix.** If the versions cannot all be read, it also compares each row with the fleet's. Where the damaged file held every change that the fleet has made to a row, a difference must be an unsent write. Each is listed by itself, and only `--force` replays them.
 
 A row that the fleet has changed too is left out, since the file's value may just be old. So is everything if the file's fleet state is lost as well, or the fleet has pruned changes that it lacked. Those rows stay in `set-aside/`, as the status says.
 

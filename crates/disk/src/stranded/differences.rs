@@ -1,7 +1,7 @@
 //! Finds the unsent writes of a damaged file whose versions are lost, by how its rows differ from the fleet's.
 //!
 //! If the file held every change that the fleet has made to a row, any difference is a change that the fleet lacks.
-//! Nothing says which transaction made it, so all go into one, which comes before any other that the fleet lacks.
+//! Nothing says which transaction made it, so each gets a stamp before those of all that are listed.
 
 use std::collections::{HashMap, HashSet};
 
@@ -27,7 +27,7 @@ pub fn keep_differences(
     (live, fleet): Holding,
     (basis, pruned): (&Basis, Micros),
 ) -> Result<(), Error> {
-    let Some(stamp) = first_lacking(own, fleet).filter(|_| own.holds_writes_of(fleet, pruned))
+    let Some(first) = first_lacking(own, fleet).filter(|_| own.holds_writes_of(fleet, pruned))
     else {
         return Ok(());
     };
@@ -39,7 +39,9 @@ pub fn keep_differences(
         Ok(())
     };
     for_each_remembered(live, |stamp| !own.has_record_of(stamp), note)?;
-    let listed = listed(dir, row_of)?;
+    let (listed, before) = listed(dir, row_of, first.time)?;
+    let last = before.min(own.clock()).max(first.time + 1) - 1;
+    let mut stamps = (first.time..).map(|time| HlcTimestamp { time: time.min(last), ..first });
     let is_alike = |it: &&Table| !it.is_linearizable() && catalog.table_by_id(it.id) == Some(it);
     keep(dir, basis, false, |add| {
         for table in basis.catalog.tables.iter().filter(is_alike) {
@@ -53,7 +55,11 @@ pub fn keep_differences(
                 }
                 let is_known = listed.is_some_and(|it| it.is_whole)
                     || effect.op == Op::Update && effect.cells.is_empty();
-                if is_known || newer.contains(&row) { Ok(()) } else { add(stamp, &effect) }
+                if is_known || newer.contains(&row) {
+                    Ok(())
+                } else {
+                    add(stamps.next().unwrap_or(first), &effect)
+                }
             })?;
         }
         Ok(())
@@ -80,10 +86,12 @@ struct Listed {
     columns: HashSet<ColumnId>,
 }
 
+/// By row, with the earliest of their times from `since` on.
 fn listed(
     dir: &Directory,
     row_of: impl Fn(&Effect) -> Option<Vec<u8>>,
-) -> Result<HashMap<Vec<u8>, Listed>, Error> {
+    since: Micros,
+) -> Result<(HashMap<Vec<u8>, Listed>, Micros), Error> {
     let (conn, mut all) = (open(&dir.path().join(FILE))?, HashMap::<_, Listed>::new());
     let mut select = conn.prepare("SELECT effect FROM effects").map_err(plain)?;
     for bytes in select.query_map([], |row| row.get::<_, Vec<u8>>(0)).map_err(plain)? {
@@ -95,7 +103,10 @@ fn listed(
             listed.columns.extend(effect.cells.iter().map(|cell| cell.0));
         }
     }
-    Ok(all)
+    let earliest = "SELECT min(time) FROM effects WHERE time >= ?";
+    let earliest: Option<i64> =
+        conn.query_row(earliest, [since.cast_signed()], |row| row.get(0)).map_err(plain)?;
+    Ok((all, earliest.map_or(Micros::MAX, i64::cast_unsigned)))
 }
 
 /// Reads one table in either file.

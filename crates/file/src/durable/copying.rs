@@ -4,6 +4,7 @@
 //! that a read cuts short, and the end of the log.
 #![allow(unsafe_code)]
 
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use meshrow_pages::wal::index::MARKS;
@@ -17,11 +18,14 @@ use super::patch::Mask;
 use super::second_names;
 use super::wal::{FRAME_HEADER, Wal};
 use crate::Result;
+use crate::file::cold::{ask_for_pages, cache_bytes, is_cold};
 use crate::file::mapped::Mapped;
 use crate::integrity::checksums::checksum;
 
 /// Locks are taken for this many pages at a time.
 const LOT_PAGES: usize = 32;
+/// A cold file's pages are asked of the disk from among so many at a time.
+const ASKED_PAGES: u32 = 2048;
 
 /// A database and its log.
 #[derive(Clone, Copy)]
@@ -53,6 +57,21 @@ impl<'a> Copying<'a> {
             self.wal.prefetch(self.in_wal(frame) + run.start, run.len());
         }
         self.wal.prefetch(self.in_wal(frame), if is_checked { 0 } else { self.page_size });
+    }
+
+    /// Call it before each page is written, with the pages that it has looked at. A page is less than a block, so
+    /// the kernel must read that first, and would wait for each in turn.
+    pub fn ask_ahead(self, page: u32, asked: &mut Range<u32>) {
+        if asked.contains(&page) {
+            return;
+        }
+        *asked = page..page.saturating_add(ASKED_PAGES);
+        let checksums = self.main.checksums();
+        if is_cold() || checksums.committed_bytes() > cache_bytes() {
+            let due =
+                Vec::from_iter(asked.clone().filter(|page| checksums.is_outdated_in_file(*page)));
+            ask_for_pages(self.main, &due, self.page_size);
+        }
     }
 
     /// Whether only the changed words will be read. Without a map to write through, those between them are too.
@@ -109,12 +128,13 @@ impl<'a> Copying<'a> {
         let checksums = self.main.checksums();
         checksums.before_overwriting();
         second_names::set_needs_wal(self.main, true)?;
-        let mut later = pages.iter().skip(PAGES_AHEAD);
+        let (mut later, mut asked) = (pages.iter().skip(PAGES_AHEAD), 0..0);
         for lot in pages.chunks(LOT_PAGES) {
             let _writing = checksums.writing.lock();
             let mut done = 0;
             let outcome = lot.iter().try_for_each(|&it| {
                 later.next().inspect(|it| self.prefetch(**it));
+                self.ask_ahead(it.page, &mut asked);
                 let bytes = self.frame(it.frame).ok_or_else(wal_changed)?;
                 let is_sound =
                     self.is_checked(it) || checksum(bytes) == checksums.of_frame(it.frame);

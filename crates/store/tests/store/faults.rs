@@ -10,7 +10,7 @@ use meshrow_store::{Database, Result};
 use tempfile::TempDir;
 
 const KEYS: u32 = 40;
-const PAGE: usize = 4096;
+const PAGE: usize = 2048;
 const FRAME: usize = 24 + PAGE;
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -55,6 +55,7 @@ pub(super) unsafe extern "C" fn write_page(
             let Some(frame) = frame else { return SQLITE_CORRUPT };
             page = if noted.is_checked { frame } else { page };
         }
+        files.ask_ahead(number, &mut state.asked);
         let _writing = checksums.writing.lock();
         let copied = noted.map_or_else(|| checksum(page), |it| checksums.of_frame(it.frame));
         let write = |part: &[u8], from: usize| {

@@ -104,6 +104,8 @@ struct State {
     in_checkpoint: bool,
     /// Whether that checkpoint has yet to write a page.
     is_before_first_write: bool,
+    /// The pages that its checkpoint has last [looked ahead](crate::durable::Copying::ask_ahead) to.
+    asked: std::ops::Range<u32>,
     /// What is known of the frame that it has read, and is about to write.
     copying: Option<Upcoming>,
     /// The last commit that was shown when the connection's open read began.
@@ -207,6 +209,7 @@ unsafe extern "C" fn open(
             first_page: Vec::new(),
             in_checkpoint: false,
             is_before_first_write: false,
+            asked: 0..0,
             copying: None,
             began: None,
             first_page_read: 0,

@@ -240,6 +240,12 @@ impl Checksums {
         self.pages.at(page).in_file.get() == self.frames.get(frame)
     }
 
+    /// Whether the file itself has an older version of the page than the last commit.
+    pub fn is_outdated_in_file(&self, page: u32) -> bool {
+        let Page { in_file, latest, .. } = self.pages.at(page);
+        ![0, latest.get()].contains(&in_file.get())
+    }
+
     /// The number of the last commit that was not empty.
     pub fn last_change(&self) -> u32 {
         self.commits.lock().last_change

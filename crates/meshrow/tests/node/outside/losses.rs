@@ -257,7 +257,7 @@ fn unsent_writes_whose_own_versions_are_damaged_are_stranded_by_how_their_rows_d
     let replay = |options| node.post(&format!("/v1/stranded/replay{options}"), "").ok();
     assert_eq!(
         [replay("")["transactions"].clone(), replay("?force=true")["transactions"].clone()],
-        [0, 1]
+        [0, 3]
     );
     let rows = json!([[1, 0, 1], [3, 3, 0], [5, 5, 5], [6, 6, 6], [7, 7, 7]]);
     eventually("it has both sides' writes", || node.rows("SELECT * FROM t ORDER BY k") == rows);

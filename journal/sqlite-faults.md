@@ -39,6 +39,7 @@ We ran the parts of 3.55.0's own suite that cover queries on the edited source, 
 | `e3f7afeef6` | A condition on `EXCEPT` adds a row | `condition-on-compound` |
 | `c9050970bd` | A correlated subquery loses a collation | `types-of-correlated-subquery` |
 | `78f6968331`, `d702588c9c` | `GROUP BY` a constant, beside a window | `constant-group-beside-window` |
+| `13c5b8269a` | A moving sum remembers a real that has left its frame | `moving-sum`. We missed it at first: see [its account](bugs/moving_sum_remembers_a_row_that_left.md) |
 | `f267477e45` | `FILTER` in a frame that follows the row | `frame-that-follows` |
 | `23f753e3a0`, `3dd3417a3f` | The first named window ignores its base | Refused by `first-window-with-base` |
 | `6983525cf6`, `68e375825d` | JSON becomes a string, from an index or beside a window | `subtype-from-index`, `subtype-beside-window`. Through a subquery it may still be either, as in every SQLite |
@@ -115,4 +116,4 @@ From 3.55 on, SQLite reads that text as infinity, and older readers of the file 
 
 ## At the next release of SQLite
 
-Empty `edits.toml` but for `unknown-time`, and keep only the edits whose cases then fail. Mind `974f0c66d7`: the sandbox answers `SQLITE_IGNORE` for a trigger's `SELECT`, which becomes an error.
+Empty `edits.toml` but for `unknown-time`, `plan-beside-unique` and `order-of-unique`, and keep only the edits whose cases then fail. Mind `974f0c66d7`: the sandbox answers `SQLITE_IGNORE` for a trigger's `SELECT`, which becomes an error.

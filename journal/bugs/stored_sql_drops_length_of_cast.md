@@ -20,7 +20,7 @@ Random expressions and queries were then run as views, checks and generated colu
 
 A default is computed by the translator when it is declared, and an index changes no row that a query gives. Neither needed a change.
 
-**Still open.** A write that makes an index's expression fail in PostgreSQL, as by a division by zero, succeeds here. A window's sum of floats in a view can differ in its last digit, since SQLite corrects its rounding. What an earlier release stored keeps SQLite's meaning, since nothing says which dialect it came from.
+**Still open.** A write that makes an index's expression fail in PostgreSQL, as by a division by zero, succeeds here. What an earlier release stored keeps SQLite's meaning, since nothing says which dialect it came from.
 
 **Cost.** The DDL in the table above needs SQLite's dialect. One test had a view that chooses between a `CHAR` and a `VARCHAR`, which only this port read rightly. It now expects the refusal.
 

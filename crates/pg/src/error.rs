@@ -2,7 +2,7 @@
 
 use meshrow_api::{ApiError, Code};
 use meshrow_core::consensus::Refusal;
-use meshrow_schema::{Catalog, Table};
+use meshrow_schema::{Catalog, Table, UniqueKey, quote_text};
 
 use crate::names;
 use crate::settings::Dialect;
@@ -146,16 +146,30 @@ impl Error {
         }
     }
 
-    /// For a duplicate key, the fields by which drivers tell which table's it is.
-    pub fn key_fields(&self, catalog: &Catalog) -> Option<[(u8, String); 3]> {
-        let columns = self.message.strip_prefix("UNIQUE constraint failed: ")?;
-        let is_named = |it: &&Table| columns.starts_with(&format!("{}.", it.name));
-        let table = catalog.tables.iter().filter(is_named).max_by_key(|it| it.name.len())?;
-        Some([
-            (b's', "public".to_owned()),
-            (b't', table.name.clone()),
-            (b'n', names::of_key(table)),
-        ])
+    /// For a duplicate, the fields by which drivers tell the table and the constraint. SQLite names the
+    /// columns, or an index that has an expression.
+    pub fn key_fields(&self, catalog: &Catalog) -> Option<Vec<(u8, String)>> {
+        let blamed = self.message.strip_prefix("UNIQUE constraint failed: ")?;
+        let is_blamed = |table: &Table, key: &UniqueKey| {
+            let columns = key.columns.iter().map(|it| format!("{}.{}", table.name, it.0.name));
+            let words = match key.index.filter(|_| key.has_expression) {
+                Some(index) => format!("index {}", quote_text(&index.name)),
+                None => Vec::from_iter(columns).join(", "),
+            };
+            blamed.strip_prefix(&words).is_some_and(|it| it.is_empty() || it.starts_with(", in "))
+        };
+        let may_be_blamed =
+            |it: &&Table| blamed.starts_with(&it.name) || blamed.starts_with("index '");
+        catalog.tables.iter().filter(may_be_blamed).find_map(|table| {
+            let keys = Vec::from_iter(catalog.unique_keys(table).filter(|it| is_blamed(table, it)));
+            let (first, others) = keys.split_first()?;
+            // They are checked in this order, and a row that passes the first may only break a later one
+            // that has other rows or other collations.
+            let is_sure = others.iter().all(|it| !first.is_partial && it.columns == first.columns);
+            let name = first.index.map_or_else(|| names::of_key(table), |it| it.name.clone());
+            let place = [(b's', "public".to_owned()), (b't', table.name.clone())];
+            Some(place.into_iter().chain(is_sure.then_some((b'n', name))).collect())
+        })
     }
 
     /// The fields of an `ErrorResponse` or a `NoticeResponse`.

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `plan`, `scratch`, `inspect` | Trying DDL on an empty copy of the schema |
 //! | `rules`, `expression`, `sizes` | Which DDL is refused, and why |
+//! | `linearizable`, `unique` | Unique indexes, and what they share with a primary key |
 //! | `options`, `leases` | A table's options, and the tables that leases need |
 //! | `forms`, `normalise` | Converting times, UUIDs and booleans to their stored forms |
 //! | `oldest`, `guards`, `loadable` | Keeping the file and its dumps readable by older versions of SQLite |
@@ -46,6 +47,7 @@ mod sizes;
 mod syntax;
 mod text;
 mod tidy;
+mod unique;
 mod views;
 mod weight;
 
@@ -70,6 +72,7 @@ pub use released::ReleasedSpelling;
 pub use syntax::target_of;
 pub use text::{IndexText, TableText};
 pub use tidy::tidy;
+pub use unique::UniqueKey;
 pub use views::with_postgres_names;
 
 /// Names that start with this belong to Meshrow.

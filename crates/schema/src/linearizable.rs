@@ -8,6 +8,7 @@ use rusqlite::Connection;
 use crate::computed::{edit_schema, resumed, stored_sql};
 use crate::lexer::{closing, items, outermost, render, starts_with, tokenize, tokens};
 use crate::syntax::{TableSyntax, Tokens};
+use crate::unique::free_name;
 use crate::{Catalog, Error, Index, quote};
 
 /// Has the outcome of each linearizable write that came with an idempotency key.
@@ -19,7 +20,7 @@ pub(crate) const OUTCOMES_TABLE: &str = "CREATE TABLE meshrow_outcomes (n INTEGE
 pub(crate) const OUTCOMES_INDEX: (&str, &str) =
     ("meshrow_outcomes_by_key", "CREATE INDEX meshrow_outcomes_by_key ON meshrow_outcomes (key)");
 
-/// It stands before the `ON` of an index in the file.
+/// It stands before the `ON` of an index in the file. SQLite's planner knows it, by `plan-beside-unique` in its edits.
 const MARK: &str = "/* unique */ ";
 const UNIQUE: &str = "CREATE UNIQUE INDEX";
 const PLAIN: &str = "CREATE INDEX";
@@ -75,10 +76,10 @@ pub fn enforce_unique(conn: &Connection, catalog: &Catalog) -> Result<(), Error>
 }
 
 /// Splits a `CREATE TABLE` statement that says `UNIQUE` into one that does not, and its indexes. They get the names
-/// that PostgreSQL would give them.
-pub(crate) fn apart(statement: Tokens, table: &str) -> Option<Vec<String>> {
+/// that PostgreSQL would give them beside those of the `catalog`.
+pub(crate) fn apart(statement: Tokens, table: &str, catalog: &Catalog) -> Option<Vec<String>> {
     let syntax = TableSyntax::parse(statement)?;
-    let (mut definitions, mut indexes) = (Vec::new(), Vec::new());
+    let (mut definitions, mut indexes) = (Vec::new(), Vec::<(String, String)>::new());
     for (place, mut rest) in syntax.definitions().enumerate() {
         let (column, mut kept) =
             (rest.get(..1).filter(|_| place < syntax.columns.len()), Vec::new());
@@ -90,10 +91,14 @@ pub(crate) fn apart(statement: Tokens, table: &str) -> Option<Vec<String>> {
             end += 3 * usize::from(starts_with(&rest[end..], &["ON", "CONFLICT", "ABORT"]));
             let named = at.checked_sub(2).filter(|it| rest[*it].is("CONSTRAINT"));
             let columns = items(terms).into_iter().filter_map(|it| Some(it.first()?.unquoted()));
-            let usual = format!("{table}_{}_key", Vec::from_iter(columns).join("_"));
-            let name = quote(&named.map_or(usual, |it| rest[it + 1].unquoted()));
-            let index = format!("{UNIQUE} {name} ON {} ({})", quote(table), render(terms));
-            indexes.extend(Some(index).filter(|it| !indexes.contains(it)));
+            let terms = render(terms);
+            let is_taken = |name: &str| {
+                let is_others = |it: &(String, String)| it.0 == name && it.1 != terms;
+                catalog.has_name(name) || indexes.iter().any(is_others)
+            };
+            let name = named
+                .map_or_else(|| free_name(table, columns, is_taken), |it| rest[it + 1].unquoted());
+            indexes.extend(Some((name, terms)).filter(|it| !indexes.contains(it)));
             kept.push(render(&rest[..named.unwrap_or(at)]));
             rest = &rest[end..];
         }
@@ -102,8 +107,11 @@ pub(crate) fn apart(statement: Tokens, table: &str) -> Option<Vec<String>> {
     }
     let (head, options) = (render(syntax.head), render(syntax.options));
     let plain = format!("{head} ({}) {options}", definitions.join(", "));
-    (!indexes.is_empty())
-        .then(|| [plain.trim_end().to_owned()].into_iter().chain(indexes).collect())
+    let create = |(name, terms): &(String, String)| {
+        format!("{UNIQUE} {} ON {} ({terms})", quote(name), quote(table))
+    };
+    let all = [plain.trim_end().to_owned()].into_iter().chain(indexes.iter().map(create));
+    (!indexes.is_empty()).then(|| all.collect())
 }
 
 /// Whether two `CREATE TABLE` statements differ only in case, quoting and layout.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use meshrow_values::Type;
 use rusqlite::Connection;
 
 use crate::error::refuse;
@@ -10,7 +11,7 @@ use crate::lexer::{Token, calls, closing, has_prefix, render, starts_with, token
 use crate::scratch::{Scratch, Uses};
 use crate::sizes::{MAX_GROWTH, Sizes};
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, clauses, has_words};
-use crate::{Affinity, Column, Error, RESERVED_PREFIX, Table, is_reserved, quote};
+use crate::{Column, Error, RESERVED_PREFIX, Table, UniqueKey, is_reserved, quote};
 
 pub(crate) const NO_UNIQUE: &str = "UNIQUE cannot be kept, since two nodes may each accept the \
     same value. Create the table WITH (consistency = 'linearizable'), so that its writes wait for \
@@ -81,6 +82,31 @@ pub(crate) fn check_unique(conn: &Connection, table: &str) -> Result<(), Error> 
     Ok(())
 }
 
+/// Refuses a column of a key, if SQLite would take two of its values for one.
+fn check_key_type(table: &Table, column: &Column) -> Result<(), Error> {
+    if table.mistakes_for_numbers(column) {
+        refuse!(
+            "SQLite does not know the type {}, and would turn keys such as '007' or '1e3' into \
+             numbers. Declare {} as TEXT or BLOB",
+            column.declared_type,
+            column.name
+        );
+    }
+    Ok(())
+}
+
+/// The same for a unique index, and if it would take one value for two. JSON is text to SQLite's dialect.
+pub(crate) fn check_unique_types(table: &Table, key: &UniqueKey) -> Result<(), Error> {
+    let is_typed = |it: &&Column| !it.type_on_port().is_some_and(Type::is_json);
+    if let Some(Column { name, declared_type, .. }) = key.loose_columns(table).find(is_typed) {
+        refuse!(
+            "UNIQUE is not supported on the {declared_type} in {name}, since one value can be spelt \
+             in several ways. Use TEXT, or DOUBLE PRECISION for a REAL"
+        );
+    }
+    key.columns.iter().map(|it| it.0).filter(is_typed).try_for_each(|it| check_key_type(table, it))
+}
+
 /// Judges the parts of a table that exists in the scratch database.
 pub(crate) struct Judge<'a> {
     conn: &'a Scratch,
@@ -105,21 +131,7 @@ impl<'a> Judge<'a> {
         if columns.len() > MAX_KEY_COLUMNS {
             refuse!("a primary key is limited to {MAX_KEY_COLUMNS} columns");
         }
-        // The values of these never look like numbers.
-        let is_harmless = |kind: &str| {
-            ["BYTEA", "CIDR", "INET", "UUID"].iter().any(|it| it.eq_ignore_ascii_case(kind))
-        };
-        for column in self.table.key_columns() {
-            let (name, kind) = (&column.name, &column.declared_type);
-            let converts = self.table.affinity(column) == Affinity::Numeric;
-            if converts && !column.is_declared_numeric() && !is_harmless(kind) {
-                refuse!(
-                    "SQLite does not know the type {kind}, and would turn keys such as '007' or \
-                     '1e3' into numbers. Declare {name} as TEXT or BLOB"
-                );
-            }
-        }
-        Ok(())
+        self.table.key_columns().try_for_each(|column| check_key_type(self.table, column))
     }
 
     /// Refuses a `CHECK` in `definition` that could pass at the origin and fail on a peer.

@@ -124,6 +124,29 @@ fn load_into(postgres: &Postgres, cluster: &Cluster, query: &str) -> (String, St
 
 #[test]
 #[ignore = "needs PostgreSQL"]
+fn postgresql_gets_every_row_though_two_unique_values_are_one_there() {
+    const QUERY: &str = "SELECT count(*) FROM t;
+        SELECT count(*) FROM pg_index WHERE indrelid = 't'::regclass AND indisunique";
+    let postgres = Postgres::start();
+    for (kind, one, other, keys) in [
+        ("JSONB", r#"'{"a":1}'"#, r#"'{"a":1.0}'"#, 1),
+        ("JSONB", r#"'{"a":1}'"#, r#"'{"a":2}'"#, 2),
+        ("", "1", "'1'", 1),
+        ("", "'a'", "x'61'", 1),
+        ("TEXT", "'a'", "'A'", 2),
+    ] {
+        let table = format!(
+            "CREATE TABLE t (k INT PRIMARY KEY, v {kind} UNIQUE) WITH (consistency = 'linearizable')"
+        );
+        let cluster = with(&table, &format!("INSERT INTO t VALUES (1, {one}), (2, {other})"));
+        let (found, warnings) = load_into(&postgres, &cluster, QUERY);
+        assert_eq!(found, format!("2\n{keys}\n"), "{other}");
+        assert_eq!(warnings.contains("t_v_key is no longer unique"), keys == 1, "{warnings}");
+    }
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
 fn postgresql_gets_wide_rows_that_it_can_store() {
     let postgres = Postgres::start();
     for (count, kind) in [(400, "JSON"), (400, "JSONB"), (1010, "BIGINT")] {

@@ -1,5 +1,7 @@
 //! A new index of a large table, which each node builds in its own time.
 
+mod unique;
+
 use std::time::Duration;
 
 use tokio_postgres::Client;

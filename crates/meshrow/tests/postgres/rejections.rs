@@ -110,11 +110,11 @@ const ARRAYS: Cases = &[
     ),
 ];
 
-const GENERATED: &str = "CREATE TABLE g (
+pub const GENERATED: &str = "CREATE TABLE g (
     k int PRIMARY KEY, n int, c int CHECK (c + 1 > 0), m int GENERATED ALWAYS AS (n * 2) STORED);
     INSERT INTO g VALUES (1, 1)";
 
-const LEFT_OUT: Cases = &[
+pub const LEFT_OUT: Cases = &[
     ("INSERT INTO g VALUES (1, 2000000000) ON CONFLICT DO NOTHING", "22003"),
     ("INSERT INTO g VALUES (1, 1, 2147483647) ON CONFLICT (k) DO NOTHING", "22003"),
     ("INSERT INTO g VALUES (1, 2000000000) ON CONFLICT (k) DO UPDATE SET n = 2", "22003"),

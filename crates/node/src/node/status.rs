@@ -23,6 +23,9 @@ const ENGINE_PATIENCE: Duration = Duration::from_secs(3);
 const WITHHELD: &str =
     "there is a warning about rows, which only a token that reads every table can see";
 
+/// Status must answer though the disk does not.
+const SCHEMA_PATIENCE: Duration = Duration::from_millis(500);
+
 /// What the engine last told status, and when.
 #[derive(Default)]
 pub(super) struct LastView(parking_lot::Mutex<Option<(Status, prometheus::Histogram, Instant)>>);
@@ -36,6 +39,8 @@ impl Node {
         };
         let (config, health, disk) = (&self.0.config, self.verdict().await, self.0.disk.stats());
         let links = self.0.transport.as_ref().map(Transport::counters).unwrap_or_default();
+        let schema = tokio::time::timeout(SCHEMA_PATIENCE, self.latest_schema()).await;
+        let loose_indexes = schema.ok().and_then(Result::ok).map(|it| it.catalog().loose_indexes());
         // These warnings may name tables and keys.
         let of_rows = |warning| if caller.reads_all() { warning } else { WITHHELD.to_owned() };
         Status {
@@ -69,6 +74,7 @@ impl Node {
                 .chain(disk.stalls)
                 .chain(disk.log_damage)
                 .chain(disk.uncomputable.into_iter().map(of_rows))
+                .chain(loose_indexes.into_iter().flatten().map(of_rows))
                 .chain(self.lease_warnings().into_iter().map(of_rows))
                 .chain(self.0.dns.warning().map(of_rows))
                 .chain(fleet.warnings)

@@ -121,6 +121,12 @@ impl Survey {
             && (self.is_as_declared() || !self.is_mixed() && !self.has_odd_text)
     }
 
+    /// Whether PostgreSQL is sure to tell apart the values that SQLite does.
+    pub fn keeps_apart(&self) -> bool {
+        let is_plain = |kind: Type| kind.is_number() || matches!(kind, Type::Text | Type::Bytes);
+        self.is_held || is_plain(self.kind()) && self.keeps_meaning() && !self.is_mixed()
+    }
+
     /// Why it does not have the type that one would expect.
     pub fn surprise(&self) -> Option<&'static str> {
         match () {

@@ -338,13 +338,28 @@ impl<'t> Exported<'t> {
         };
         fits_index(self.read_by(inside)).then_some(())?;
         let parts = format!("({terms}){condition}");
-        let unique = if index.is_unique() { "UNIQUE " } else { "" };
         let create =
-            format!("CREATE {unique}INDEX {} ON {} {parts};", quote(name), self.full_name());
-        let loss = format!("index {} is left out", index.name);
-        let may_fail = trials::may_fail(&parts);
-        notes.extend(may_fail.then(|| trials::foretold(&loss)));
-        Some(if may_fail { trials::attempt(&create, "", &loss) } else { create })
+            |kind: &str| format!("CREATE {kind} {} ON {} {parts};", quote(name), self.full_name());
+        let create_own = create(if index.is_unique() { "UNIQUE INDEX" } else { "INDEX" });
+        let (has_collation, may_meet) = match index.is_unique() {
+            true => (
+                inside.iter().any(|it| it.is("COLLATE")),
+                !self.read_by(&tokens[open..]).all(|it| it.survey.keeps_apart()),
+            ),
+            false => (false, false),
+        };
+        notes.extend(has_collation.then(|| format!("index {} loses its collation", index.name)));
+        // An arrow gives text there, so `1` and `"1"` would be one value.
+        let is_computed = trials::may_fail(&parts) || index.is_unique() && parts.contains("->>");
+        let (fallback, loss) = match () {
+            () if is_computed => (String::new(), format!("index {} is left out", index.name)),
+            () if may_meet => {
+                (create("INDEX") + " ", format!("index {} is no longer unique", index.name))
+            }
+            () => return Some(create_own),
+        };
+        notes.push(trials::foretold(&loss));
+        Some(trials::attempt(&create_own, &fallback, &loss))
     }
 
     /// An index changes no answer, so some terms will do whose values differ a little.

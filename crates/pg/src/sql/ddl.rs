@@ -1,7 +1,7 @@
 //! Refuses DDL that PostgreSQL would accept, but whose expressions mean something else to SQLite.
 //!
-//! SQLite reads a stored expression on every node, so it must mean the same there. Those of an index
-//! are let through, since they change no answer.
+//! SQLite reads a stored expression on every node, so it must mean the same there. Those of a plain
+//! index are let through, since they change no answer.
 
 use std::collections::{HashMap, HashSet};
 
@@ -55,7 +55,7 @@ fn checked_statement(request: Request) -> Result<String> {
     let Request { source, tokens, schema, .. } = request;
     let outcome = translated(request).and_then(|sql| match () {
         () if starts_with(tokens, &["CREATE", "VIEW"]) => checked_view(request, &sql),
-        () if starts_with(tokens, &["CREATE", "INDEX"]) => check_words(tokens).map(|()| sql),
+        () if creates_index(tokens) => check_words(tokens).map(|()| sql),
         () => Ok(sql),
     });
     outcome.or_else(|error| match plain(source, tokens) {
@@ -66,13 +66,18 @@ fn checked_statement(request: Request) -> Result<String> {
     })
 }
 
+fn creates_index(tokens: &[Token]) -> bool {
+    starts_with(tokens, &["CREATE", "INDEX"]) || starts_with(tokens, &["CREATE", "UNIQUE", "INDEX"])
+}
+
 /// Whether PostgreSQL finds this mistake before it heeds `IF NOT EXISTS`.
 fn comes_first(error: &Error, Request { source, tokens, .. }: Request) -> bool {
-    error.is_mistake() && (tokens[1].is("INDEX") || check_syntax(source, tokens).is_err())
+    error.is_mistake() && (creates_index(tokens) || check_syntax(source, tokens).is_err())
 }
 
 pub(crate) fn does_nothing(sql: &str, catalog: &Catalog) -> bool {
-    let tokens = tokenize(sql);
+    let all = tokenize(sql);
+    let tokens = &all[usize::from(starts_with(&all, &["CREATE", "UNIQUE"]))..];
     let exists = |name| names::relation_called(catalog, &names::of_token(name)).is_some();
     tokens.get(5).is_some_and(exists)
         && starts_with(&tokens[2..], &["IF", "NOT", "EXISTS"])
@@ -134,8 +139,8 @@ fn check_distinct_names(view: &str, request: Request) -> Result<()> {
     }
 }
 
-/// Refuses a check or a generated value that SQLite would read otherwise. `by_types` is what the
-/// translator has found in it.
+/// Refuses a check, a generated value or a part of a unique index that SQLite would read otherwise.
+/// `by_types` is what the translator has found in it.
 pub(super) fn check_expression(
     request: Request,
     expression: &[Token],
@@ -148,8 +153,8 @@ pub(super) fn check_expression(
 
 fn read_otherwise(what: &str) -> Error {
     let message = format!(
-        "{what} is not supported in a view, check or generated column, which SQLite would read in \
-         its own way"
+        "{what} is not supported in a view, check, generated column or unique index, which SQLite \
+         would read in its own way"
     );
     Error::new(state::NOT_SUPPORTED, message)
 }

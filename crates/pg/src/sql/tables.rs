@@ -111,9 +111,10 @@ impl<'t> Reader<'t> {
 
     fn statement(&mut self, mut rest: Tokens<'t>) -> Result<()> {
         let rest = &mut rest;
+        let is_unique = eat(rest, &["CREATE", "UNIQUE", "INDEX"]);
         let mut starts =
             |verb| ["TABLE", "INDEX", "VIEW"].into_iter().find(|it| eat(rest, &[verb, it]));
-        if let Some(kind) = starts("CREATE") {
+        if let Some(kind) = is_unique.then_some("INDEX").or_else(|| starts("CREATE")) {
             // No index makes a write wait.
             _ = kind == "INDEX" && self.omit(rest, &["CONCURRENTLY"]);
             let needs_name = eat(rest, &["IF", "NOT", "EXISTS"]) || kind != "INDEX";
@@ -130,7 +131,7 @@ impl<'t> Reader<'t> {
                     )
                     .and_then(|()| end(rest))
                     .and_then(|()| self.check_key_name()),
-                "INDEX" if eat(rest, &["ON"]) => self.index(rest),
+                "INDEX" if eat(rest, &["ON"]) => self.index(rest, is_unique),
                 _ => Ok(()),
             }
         } else if let Some(kind) = starts("DROP") {
@@ -388,18 +389,19 @@ impl<'t> Reader<'t> {
         end(rest)
     }
 
-    fn index(&mut self, rest: &mut Tokens<'t>) -> Result<()> {
+    fn index(&mut self, rest: &mut Tokens<'t>, is_unique: bool) -> Result<()> {
         self.old_relation(rest)?;
         if starts_with(rest, &["USING", "btree"]) {
             self.rewrite.replace(self.place(rest.split_off(..2).unwrap_or_default()), "");
         }
         let (mut expressions, has_table) = (items(group(rest)?), self.stored.is_some());
+        let terms = expressions.len();
         if eat(rest, &["WHERE"]) {
             expressions.push(rest)
         } else {
             end(rest)?
         }
-        for mut expression in expressions.into_iter().filter(|_| has_table) {
+        for (at, mut expression) in expressions.into_iter().enumerate().filter(|_| has_table) {
             // The order of NULL in an index changes no answer.
             if let [_, .., nulls, place] = expression
                 && nulls.is("NULLS")
@@ -415,10 +417,16 @@ impl<'t> Reader<'t> {
                 let words = expression.split_off(1..).unwrap_or_default();
                 self.rewrite.replace(self.place(words), "");
             }
-            self.definitions.check_indexed(match expression {
+            let expression = match expression {
                 [term @ .., order] if order.is_any(&["ASC", "DESC"]) => term,
                 term => term,
-            })?;
+            };
+            self.definitions.check_indexed(expression)?;
+            // The planner says why a plain table can have none.
+            if is_unique && self.stored.is_some_and(Table::is_linearizable) {
+                let difference = self.definitions.difference_in_key(expression, at < terms)?;
+                super::ddl::check_expression(self.request, expression, difference)?;
+            }
         }
         Ok(())
     }
@@ -483,8 +491,6 @@ impl<'t> Reader<'t> {
             seen.push(word);
             if word.is_any(&["REFERENCES", "FOREIGN", "AUTOINCREMENT"]) {
                 break;
-            } else if eat(rest, &["UNIQUE"]) {
-                column.is_none().then(|| group(rest)).transpose()?;
             } else if eat(rest, &["CONSTRAINT"]) {
                 name(rest)?;
             } else if eat(rest, &["CHECK"]) {
@@ -495,7 +501,7 @@ impl<'t> Reader<'t> {
                     let names = check.iter().filter(|it| it.is_name()).map(names::of_token);
                     self.in_arithmetic.extend(names);
                 }
-            } else if eat(rest, &["PRIMARY", "KEY"]) {
+            } else if eat(rest, &["PRIMARY", "KEY"]) || eat(rest, &["UNIQUE"]) {
                 match column {
                     Some(column) => self.definitions.check_key(column)?,
                     None => {

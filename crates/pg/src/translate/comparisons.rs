@@ -169,6 +169,11 @@ impl Translator<'_> {
         if subject.yields_to_char() && has_char(true) && has_char(false) {
             return unsupported("IN with a CHAR beside other text");
         }
+        // PostgreSQL gives the subject's type to those that are no columns, if there are several.
+        let given = items.iter().filter(|it| it.padding.is_char() && it.origin != Origin::Column);
+        if matches!(subject.padding, Padding::Varying(_)) && given.count() > 1 {
+            return unsupported("IN with a VARCHAR before several values of type CHAR");
+        }
         if subject.kind == Kind::Unknown && is_mixed || has_real && !items.iter().all(is_fixed) {
             return unsupported("IN with this mix of types");
         }

@@ -1,7 +1,7 @@
 //! The expressions in a new table or index: defaults, checks, generated values and indexed terms.
 
 use meshrow_api::Value;
-use meshrow_schema::lexer::{Kind as Lexeme, Token, render};
+use meshrow_schema::lexer::{Kind as Lexeme, Token, render, starts_with};
 use meshrow_schema::quote_text;
 use meshrow_schema::{RANDOM_UUID, Table, quote};
 use meshrow_store::budget;
@@ -18,6 +18,7 @@ use super::targets::{ARITHMETIC, has_cast};
 use super::term::Kind;
 use super::{Stop, Translator, parser, rejected, unsupported};
 use crate::error::{Error, Result, fail};
+use crate::names;
 use crate::schema::Schema;
 use crate::settings::Reading;
 use crate::types::Type;
@@ -91,20 +92,52 @@ impl<'a> Definitions<'a> {
     pub fn check_key(&self, name: &str) -> Result<()> {
         match self.columns.iter().find(|it| it.is_called(name)).map(|it| it.term.kind) {
             None => Err(Error::new("42703", format!("no such column for the key: {name}"))),
-            Some(kind)
-                if kind.is_opaque()
-                    || matches!(kind.known(), Some(Type::Float4 | Type::Json | Type::Jsonb)) =>
-            {
-                fail!(
-                    NOT_SUPPORTED,
-                    "the type of {name} is not supported in a key: use TEXT, or DOUBLE PRECISION for a REAL"
-                )
-            }
+            Some(kind) if has_spellings(kind) => fail!(
+                NOT_SUPPORTED,
+                "the type of {name} is not supported in a key or with UNIQUE: use TEXT, or DOUBLE \
+                 PRECISION for a REAL"
+            ),
             Some(_) => Ok(()),
         }
     }
 
-    /// An index changes no answer, so it need only be one that PostgreSQL may take. But there a row is
+    /// The same for each column whose value counts in a term of a unique index, or in its condition.
+    /// Gives what SQLite would read otherwise there.
+    pub fn difference_in_key(&self, tokens: &[Token], is_term: bool) -> Result<Option<String>> {
+        for (at, word) in tokens.iter().enumerate().filter(|it| it.1.is_name()) {
+            let (name, rest) = (names::of_token(word), &tokens[at + 1..]);
+            let is_unread = [&["("][..], &["."], &["IS", "NULL"], &["IS", "NOT", "NULL"]]
+                .iter()
+                .any(|words| starts_with(rest, words));
+            if !is_unread && self.columns.iter().any(|it| it.is_called(&name)) {
+                self.check_key(&name)?;
+            }
+        }
+        let mut translator = self.auditor();
+        let outcome = parser::with_expression(self.source, tokens, |expr| {
+            let kind = match is_term {
+                true => translator.term(expr)?.kind,
+                false => translator.condition(expr).map(|_| Type::Bool.into())?,
+            };
+            match kind.known() {
+                _ if translator.heeds_zone || translator.takes_time => {
+                    rejected("42P17", "an index cannot depend on the time or its zone")
+                }
+                Some(own) if own != Type::Numeric && !has_spellings(kind) => Ok(()),
+                _ => unsupported("a value of this type"),
+            }
+        });
+        translator.verdict(outcome)
+    }
+
+    fn auditor(&self) -> Translator<'_> {
+        let mut translator = Translator::auditor(self.source, self.schema, &self.reading);
+        translator.audit = Some(Audit::of_table());
+        translator.scopes.push(self.scope());
+        translator
+    }
+
+    /// A plain index changes no answer, so it need only be one that PostgreSQL may take. But there a row is
     /// refused if its entry cannot be computed, and SQLite would index it. So what can fail must be
     /// something that [writes check](Translator::row_checks).
     pub fn check_indexed(&self, expression: &[Token]) -> Result<()> {
@@ -130,9 +163,7 @@ impl<'a> Definitions<'a> {
         expression: &[Token],
         declared: Option<&str>,
     ) -> Result<Option<String>> {
-        let mut translator = Translator::auditor(self.source, self.schema, &self.reading);
-        translator.audit = Some(Audit::of_table());
-        translator.scopes.push(self.scope());
+        let mut translator = self.auditor();
         let outcome = parser::with_expression(self.source, expression, |expr| {
             let Some(declared) = declared else { return translator.condition(expr).map(drop) };
             let term = translator.term(expr)?;
@@ -200,6 +231,11 @@ impl<'a> Definitions<'a> {
         });
         Ok(NewDefault { sql: sql?, needs_mark })
     }
+}
+
+/// Whether one value of this kind can be stored in several ways.
+fn has_spellings(kind: Kind) -> bool {
+    kind.is_opaque() || matches!(kind.known(), Some(Type::Float4 | Type::Json | Type::Jsonb))
 }
 
 fn column_of(declared: &str) -> meshrow_schema::Column {

@@ -43,7 +43,11 @@ impl Translator<'_> {
         Ok(Some(match (name, arguments) {
             ("cume_dist" | "percent_rank", []) => Term::new(String::new(), Type::Float8),
             ("ntile", [parts]) => Term::new(count(parts)?, Type::Int4),
-            ("sum" | "avg", [value]) if value.is(Type::Float8) => value.clone(),
+            ("sum" | "avg", [value]) if value.is(Type::Float8) => {
+                // SQLite corrects its rounding, and PostgreSQL does not.
+                self.differs(|| format!("a window's {name} of floats"));
+                value.clone()
+            }
             ("lag" | "lead" | "nth_value", [value, place, default @ ..]) => {
                 let place = count(place)?;
                 let values = self.unify([value].into_iter().chain(default).cloned().collect())?;

@@ -3,16 +3,15 @@
 use meshrow_schema::{KeyPart, Table, quote};
 use meshrow_store::CHECK_ONLY;
 use sqlparser::ast::{
-    Assignment, AssignmentTarget, ConflictTarget, Delete, Expr, FromTable, Ident, Insert,
-    ObjectName, OnConflict, OnConflictAction, OnInsert, Query, SelectItem, SetExpr, Statement,
-    TableFactor, TableObject, TableWithJoins, Update, UpdateTableFromKind,
+    Assignment, AssignmentTarget, Delete, Expr, FromTable, Insert, ObjectName, OnConflict,
+    OnConflictAction, OnInsert, Query, SelectItem, SetExpr, Statement, TableFactor, TableObject,
+    TableWithJoins, Update, UpdateTableFromKind,
 };
 
 use super::scope::{Relation, Scope};
 use super::spellings::OldKey;
 use super::targets::{Target, Targets, check_distinct, is_default};
 use super::term::{Kind, Origin, Term};
-use super::upserts::{holding_once, without_repeats};
 use super::{
     Result, Stop, Translator, clauses, folded, parser, refuse_any, rejected, unqualified,
     unsupported,
@@ -109,7 +108,9 @@ impl<'a> Translator<'a> {
                     && let OnConflictAction::DoUpdate(update) = &conflict.action
                     && has_several
                 {
-                    rows = without_repeats(rows, name, (table, &given), update.selection.is_some());
+                    let arbiter = self.arbiter(all, conflict.conflict_target.as_ref())?;
+                    let has_condition = update.selection.is_some();
+                    rows = arbiter.without_repeats(rows, name, (table, &given), has_condition);
                 }
                 let names: Vec<_> = given.iter().map(|column| quote(&column.name)).collect();
                 // With no list, the statement outlasts a rename before its commit.
@@ -220,30 +221,13 @@ impl<'a> Translator<'a> {
 
     fn on_conflict(
         &mut self,
-        all: &Targets,
+        all: &Targets<'a>,
         conflict: &OnConflict,
         has_several: bool,
     ) -> Result<String> {
         let table = all.table;
-        let target = match &conflict.conflict_target {
-            Some(ConflictTarget::Columns { columns, predicate: None }) => {
-                let column = |name: &Ident| {
-                    all.named(&vec![name.clone()].into()).map(|it| quote(&it.column.name))
-                };
-                format!("({})", columns.iter().map(column).collect::<Result<Vec<_>>>()?.join(", "))
-            }
-            Some(ConflictTarget::OnConstraint(name))
-                if unqualified(name, "")? == names::of_key(table)
-                    || unqualified(name, "")?.strip_suffix("_pkey").is_some_and(|name| {
-                        names::table_called(&self.schema.catalog, name)
-                            .is_some_and(|it| it.id == table.id)
-                    }) =>
-            {
-                String::new()
-            }
-            None => String::new(),
-            Some(_) => return unsupported("ON CONFLICT on anything but the primary key"),
-        };
+        let arbiter = self.arbiter(all, conflict.conflict_target.as_ref())?;
+        let target = &arbiter.target;
         // PostgreSQL computes a row before it finds the conflict, and `RETURNING` will not see this one.
         let is_seen = matches!(conflict.action, OnConflictAction::DoUpdate(_));
         let checks = self.generated_checks(all, None, "excluded", is_seen)?.join(", ");
@@ -270,8 +254,11 @@ impl<'a> Translator<'a> {
         self.scopes.push(both);
         let queries = self.counts.queries;
         let (set, _) = self.assignments(all, &update.assignments)?;
+        if has_several {
+            arbiter.check_for_several(all, &update.assignments)?;
+        }
         let condition = match update.selection.as_ref().filter(|_| has_several) {
-            Some(it) => format!(" WHERE {}", holding_once(&self.condition(it)?, table)),
+            Some(it) => format!(" WHERE {}", arbiter.holding_once(&self.condition(it)?, table)),
             None => self.clause("WHERE", update.selection.as_ref())?,
         };
         let condition = match condition.strip_prefix(" WHERE ") {

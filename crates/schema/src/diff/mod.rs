@@ -15,8 +15,10 @@ use crate::plan::columns::{defaults, is_widening};
 use crate::plan::{described, doubt_in_column};
 use crate::rules::{is_checked_json, split_validity_tests};
 use crate::syntax::{IndexSyntax, TableSyntax, Tokens, canonical, clauses, has_words};
+use crate::unique::free_name;
 use crate::{
-    Catalog, Column, Error, Generated, Index, LOCKS, OUTCOMES, Table, View, forms, plan, quote,
+    Catalog, Column, Error, Generated, Index, LOCKS, OUTCOMES, Table, UniqueKey, View, forms, plan,
+    quote,
 };
 
 /// A plan for a schema file. It has no steps if the file describes the live schema.
@@ -75,7 +77,8 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     let kept_views = if renew_views { Vec::new() } else { views.kept() };
     let keeps_view = |view: &View| kept_views.iter().any(|it| it.eq_ignore_ascii_case(&view.name));
     let keeps_index = |old: &Index, new: &Index| {
-        same_index(live, old, new) && !edits.iter().any(|it| it.disturbs(old))
+        let is_same = same_index(live, old, new) || same_unnamed(live, old, new);
+        is_same && !edits.iter().any(|it| it.disturbs(old))
     };
 
     let mut diff = Diff::default();
@@ -97,7 +100,7 @@ pub fn diff(live: &Catalog, file: &str) -> Result<Diff, Error> {
     for index in
         wanted.indexes.iter().filter(|new| !live.indexes.iter().any(|old| keeps_index(old, new)))
     {
-        diff.push(&index.sql, false);
+        diff.push(with_free_name(live, &wanted, index).as_ref().unwrap_or(&index.sql), false);
     }
     for view in wanted.views.iter().filter(|new| !keeps_view(new)) {
         diff.push(views.statement_for(view)?, false);
@@ -351,6 +354,35 @@ fn same_index(live: &Catalog, old: &Index, new: &Index) -> bool {
             && had.difference(&has).all(is_added)
     };
     is_old(&new.sql) || ddl::index(table, &new.sql).is_ok_and(|sql| is_old(&sql))
+}
+
+/// The key of an index that has the name which `UNIQUE` would give it.
+fn unnamed<'c>(catalog: &'c Catalog, index: &'c Index) -> Option<UniqueKey<'c>> {
+    let table = catalog.table(&index.table).filter(|_| index.is_unique())?;
+    let key = UniqueKey::of_index(table, index)?;
+    let stem = |name: &str| name.trim_end_matches(|it: char| it.is_ascii_digit()).to_lowercase();
+    (stem(&key.usual_name(table)) == stem(&index.name)).then_some(key)
+}
+
+/// What follows an index's name.
+fn definition(index: &Index) -> &str {
+    let on = lexer::tokens(&index.sql).find(|it| it.is("ON"));
+    &index.sql[on.map_or(0, |it| it.offset)..]
+}
+
+/// Whether the live index is a `UNIQUE` of the file. Its name tells of the table and the columns as they were
+/// called at first.
+fn same_unnamed(live: &Catalog, old: &Index, new: &Index) -> bool {
+    let words = |it| canonical(&tokenize(definition(it)));
+    old.is_unique() && new.is_unique() && words(old) == words(new) && unnamed(live, new).is_some()
+}
+
+/// The statement for a new `UNIQUE`, if a renamed table has kept its name.
+fn with_free_name(live: &Catalog, wanted: &Catalog, index: &Index) -> Option<String> {
+    let key = unnamed(wanted, index).filter(|_| live.has_name(&index.name))?;
+    let columns = key.columns.iter().map(|it| it.0.name.clone());
+    let name = free_name(&index.table, columns, |it| live.has_name(it) || wanted.has_name(it));
+    Some(format!("CREATE UNIQUE INDEX {} {}", quote(&name), definition(index)))
 }
 
 /// The columns that an index's condition first tests for JSON, and the rest of it.

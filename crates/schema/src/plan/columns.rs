@@ -101,11 +101,25 @@ impl Draft {
         if !cursor.rest.is_empty() {
             refuse!("{FIXED}");
         }
+        inspect::refresh_statements(&self.conn, &mut self.catalog)?;
         let (checks, tokens) = (table.named_checks(), tokenize(&table.sql));
         let exact = checks.iter().find(|it| it.name == name);
         let Some(check) =
             exact.or_else(|| checks.iter().find(|it| it.name.eq_ignore_ascii_case(&name)))
         else {
+            for key in self.catalog.unique_keys(&table) {
+                // PostgreSQL would have cut a long name short.
+                if let Some(index) = key.index
+                    && [&index.name, &key.usual_name(&table)]
+                        .iter()
+                        .any(|it| it.eq_ignore_ascii_case(&name))
+                {
+                    refuse!(
+                        "{name} is kept as a unique index. Use DROP INDEX {}",
+                        quote(&index.name)
+                    );
+                }
+            }
             let others =
                 tokens.windows(2).filter(|it| it[0].is("CONSTRAINT")).map(|it| it[1].unquoted());
             if others

@@ -22,7 +22,9 @@ impl Draft {
             return Ok(true);
         }
         let is_linearizable = tokens[1].is("TABLE") && options::says_linearizable(tokens);
-        let Some(statements) = is_linearizable.then(|| apart(tokens, name)).flatten() else {
+        let Some(statements) =
+            is_linearizable.then(|| apart(tokens, name, &self.catalog)).flatten()
+        else {
             return Ok(false);
         };
         statements.iter().try_for_each(|sql| self.statement(sql, &tokenize(sql), exempt))?;
@@ -53,7 +55,7 @@ impl Draft {
                 table.name
             );
         }
-        match exempt(&name) {
+        match exempt(&name) || exempt(&table.name) {
             true => self.run(render(tokens), None, None),
             false => self.create_index(tokens, &name),
         }

@@ -24,7 +24,9 @@ use crate::rules::{self, Judge, Rewrites};
 use crate::scratch::Scratch;
 use crate::sizes::Sizes;
 use crate::syntax::{Cursor, IndexSyntax, TableSyntax, Tokens, has_words};
-use crate::{Catalog, Change, Error, Table, View, forms, inspect, oldest, options, quote};
+use crate::{
+    Catalog, Change, Error, Index, Table, UniqueKey, View, forms, inspect, oldest, options, quote,
+};
 
 const MAX_DDL_BYTES: usize = 2 << 20;
 const MAX_STATEMENTS: usize = 5_000;
@@ -107,6 +109,9 @@ pub struct Draft {
     /// The views that this change creates under the rules, each with its
     /// [typed constants](ddl::typed_constants) at that time.
     new_views: BTreeMap<String, ddl::TypedConstants>,
+    /// The id of each table that this change creates with its options spelt out. One in its stored form comes
+    /// from a fleet that has it already.
+    declared: BTreeSet<u32>,
     /// Whether views are [bound](crate::views), and what is new is [guarded](crate::guards).
     binds: bool,
     /// See [`Draft::keep_indexes`].
@@ -119,7 +124,8 @@ impl Draft {
         let change =
             Change { base: catalog.version, nonce: 0, steps: Vec::new(), notes: Vec::new() };
         let (catalog, old) = (catalog.clone(), catalog.clone());
-        Ok(Self { conn, catalog, change, old, new_views: BTreeMap::new(), binds: true, kept: None })
+        let (new_views, declared) = Default::default();
+        Ok(Self { conn, catalog, change, old, new_views, declared, binds: true, kept: None })
     }
 
     /// Checks more DDL. After an error the draft must be dropped.
@@ -190,6 +196,8 @@ impl Draft {
         if kind == "TABLE"
             && let Some(sql) = options::stored(tokens)?
         {
+            let is_new = !exempt(&name) && !self.catalog.has_name(&name);
+            self.declared.extend(is_new.then_some(self.catalog.last_table_id + 1));
             return self.statement(&sql, &tokenize(&sql), exempt);
         } else if self.create_for_leases(&name, tokens, exempt(&name))? {
             return Ok(());
@@ -282,6 +290,11 @@ impl Draft {
         let sql = ddl::index(table, &sql)?;
         let tokens = &tokenize(&sql);
         let index = IndexSyntax::of(tokens)?;
+        if tokens[1].is("UNIQUE") && self.declared.contains(&table.id) {
+            let own = Index { name: name.to_owned(), table: table.name.clone(), sql: sql.clone() };
+            let key = UniqueKey::of_index(table, &own);
+            key.map_or(Ok(()), |key| rules::check_unique_types(table, &key))?;
+        }
         let judge = Judge::new(&self.conn, table, table.id > self.old.last_table_id);
         let tests = judge.index(&index)?.join(" AND ");
         if tests.is_empty() {

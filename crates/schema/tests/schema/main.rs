@@ -15,6 +15,7 @@ mod readers;
 mod refusals;
 mod shared_values;
 mod spellings;
+mod unique;
 mod views;
 
 use meshrow_schema::{Catalog, Change, Error, apply, plan};

@@ -1,0 +1,134 @@
+//! A table's primary key and its unique indexes, seen alike, since the same rules bind them.
+
+use meshrow_values::Type;
+
+use crate::lexer::{Token, tokenize};
+use crate::syntax::{IndexSyntax, Tokens};
+use crate::{Affinity, Catalog, Column, Index, Table, TableText, TypeName};
+
+/// PostgreSQL's limit on a name.
+const MAX_NAME_BYTES: usize = 63;
+
+/// What no two rows of a table may share.
+pub struct UniqueKey<'c> {
+    /// Absent for the primary key.
+    pub index: Option<&'c Index>,
+    /// The terms that are columns, each with the collation that compares it.
+    pub columns: Vec<(&'c Column, String)>,
+    /// It has other terms too.
+    pub has_expression: bool,
+    pub is_partial: bool,
+}
+
+impl Catalog {
+    /// The table's primary key, and then its unique indexes.
+    pub fn unique_keys<'c>(&'c self, table: &'c Table) -> impl Iterator<Item = UniqueKey<'c>> {
+        let indexes = self.indexes.iter().filter(|it| it.is_unique() && it.table == table.name);
+        let indexes = indexes.filter_map(|it| UniqueKey::of_index(table, it));
+        [UniqueKey::primary(table)].into_iter().chain(indexes)
+    }
+
+    /// Names each unique index that can hold one value twice, in two spellings.
+    pub fn loose_indexes(&self) -> Vec<String> {
+        let warning = |index: &Index| {
+            let table = self.table(&index.table)?;
+            let column = UniqueKey::of_index(table, index)?.loose_columns(table).next()?;
+            Some(format!(
+                "the unique index {} compares the {} in {}.{} as it is spelt, so two clients can \
+                 each claim one value. Copy the rows to a new table in which that column is TEXT, \
+                 or DOUBLE PRECISION for a REAL",
+                index.name, column.declared_type, table.name, column.name
+            ))
+        };
+        self.indexes.iter().filter(|it| it.is_unique()).filter_map(warning).collect()
+    }
+}
+
+impl<'c> UniqueKey<'c> {
+    pub fn primary(table: &'c Table) -> Self {
+        let collations = table.key.iter().map(|part| part.collation.clone());
+        let columns = table.key_columns().zip(collations).collect();
+        Self { index: None, columns, has_expression: false, is_partial: false }
+    }
+
+    pub(crate) fn of_index(table: &'c Table, index: &'c Index) -> Option<Self> {
+        let (tokens, texts) = (tokenize(&index.sql), TableText::of(&table.sql)?.columns);
+        let IndexSyntax { terms, condition, .. } = IndexSyntax::of(&tokens).ok()?;
+        let column = |term: &Tokens| {
+            let (name, own) = column_in(term)?;
+            let at = table.columns.iter().position(|it| it.name.eq_ignore_ascii_case(&name))?;
+            let collation = own.or_else(|| texts.get(at)?.collation.clone());
+            Some((&table.columns[at], collation.as_deref().unwrap_or("BINARY").to_uppercase()))
+        };
+        let columns = Vec::from_iter(terms.iter().filter_map(column));
+        let has_expression = columns.len() < terms.len();
+        Some(Self {
+            index: Some(index),
+            columns,
+            has_expression,
+            is_partial: !condition.is_empty(),
+        })
+    }
+
+    /// Its columns that store one value in several ways. The PostgreSQL port takes those for equal.
+    pub(crate) fn loose_columns(&self, table: &Table) -> impl Iterator<Item = &'c Column> {
+        let is_loose = move |column: &&Column| match column.type_on_port() {
+            Some(Type::Float4) => table.postgres_columns().contains(column),
+            kind => kind.is_some_and(|it| it.is_opaque() || it.is_json()),
+        };
+        self.columns.iter().map(|it| it.0).filter(is_loose)
+    }
+
+    /// The name that `UNIQUE` on these columns gets, unless it is taken.
+    pub(crate) fn usual_name(&self, table: &Table) -> String {
+        free_name(&table.name, self.columns.iter().map(|it| it.0.name.clone()), |_| false)
+    }
+}
+
+impl Column {
+    pub(crate) fn type_on_port(&self) -> Option<Type> {
+        Type::called_on_port(&TypeName::parse(&self.declared_type).name)
+    }
+}
+
+impl Table {
+    /// Whether SQLite takes the column's type for one of numbers, only because it does not know it.
+    pub(crate) fn mistakes_for_numbers(&self, column: &Column) -> bool {
+        // The values of these never look like numbers.
+        let is_harmless = ["BYTEA", "CIDR", "INET", "UUID"]
+            .iter()
+            .any(|it| it.eq_ignore_ascii_case(&column.declared_type));
+        self.affinity(column) == Affinity::Numeric && !column.is_declared_numeric() && !is_harmless
+    }
+}
+
+/// The name in a term that is only that, and the collation that the term gives it.
+fn column_in(term: Tokens) -> Option<(String, Option<String>)> {
+    match term {
+        [name] => Some((name.unquoted(), None)),
+        [inner @ .., word, collation] if word.is("COLLATE") => {
+            Some((column_in(inner)?.0, Some(Token::unquoted(collation))))
+        }
+        [open, inner @ .., close] if open.is("(") && close.is(")") => column_in(inner),
+        _ => None,
+    }
+}
+
+/// PostgreSQL's name for `UNIQUE` on these columns. It shortens the longer part until the whole fits, and
+/// numbers a name that is taken.
+pub(crate) fn free_name(
+    table: &str,
+    columns: impl Iterator<Item = String>,
+    is_taken: impl Fn(&str) -> bool,
+) -> String {
+    let columns = Vec::from_iter(columns).join("_");
+    let name = |number: usize| {
+        let end = if number == 0 { "key".to_owned() } else { format!("key{number}") };
+        let room = MAX_NAME_BYTES - end.len() - 2;
+        let second = columns.len().min((room / 2).max(room.saturating_sub(table.len())));
+        let [first, second] = [(table, room - second), (&columns, second)]
+            .map(|(part, most)| &part[..part.floor_char_boundary(most)]);
+        format!("{first}_{second}_{end}")
+    };
+    (0..).map(name).find(|it| !is_taken(it)).expect("there is no end to them")
+}

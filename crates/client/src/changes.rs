@@ -9,9 +9,10 @@ use tokio::time::Instant;
 
 use crate::client::PROMPT;
 use crate::lines::{Lines, joined};
-use crate::{Client, Error};
+use crate::{Client, Error, Retry};
 
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// The next try may go to another node, so it does not wait long.
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
 /// Every transaction of the fleet, whole and in each origin's order. It reconnects by itself, and
 /// gives no transaction twice unless a gap lies between.
@@ -28,6 +29,7 @@ pub struct Changes {
     /// What has been given, which may be more than the cursor covers.
     versions: HashMap<String, u64>,
     schema_version: u64,
+    retry: Retry,
     retry_at: Option<Instant>,
     has_connected: bool,
 }
@@ -74,6 +76,7 @@ impl Client {
             versions,
             schema_version: 0,
             opening: JoinSet::new(),
+            retry: Retry::at_most(LONGEST_PAUSE),
             retry_at,
             has_connected: false,
         }
@@ -158,19 +161,14 @@ impl Changes {
             };
             self.has_connected |= error.code() == Some(Code::NotReady);
             self.move_on();
-            self.retry_at = Some(Instant::now() + RETRY_PAUSE);
-            let may_pass = match error {
-                Error::Interrupted { .. } => true,
-                // Where a node has answered before, this comes from what stands in for it.
-                Error::Reply { .. } | Error::Tls { .. } => self.has_connected,
-                _ => error.is_retryable(),
-            };
+            self.retry_at = Some(Instant::now() + self.retry.next_pause());
+            let may_pass = error.may_pass(self.has_connected);
             return if may_pass { Ok(FeedEvent::Interrupted(error)) } else { Err(error) };
         }
     }
 
     fn advance_to(&mut self, cursor: &str) {
-        self.cursor = Some(cursor.into());
+        (self.cursor, self.retry) = (Some(cursor.into()), self.retry.after_answer());
         self.nodes.iter_mut().for_each(|(_, has_gap)| *has_gap = false);
     }
 

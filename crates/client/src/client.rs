@@ -107,14 +107,15 @@ pub fn new_key() -> String {
 impl Client {
     /// A client of the node at `url`, or at `HOST:PORT`. It connects at the first call.
     ///
-    /// For `https` it trusts the system's certificates, or those in the file `SSL_CERT_FILE`.
+    /// For `https` it trusts the system's certificates, or those in the file `SSL_CERT_FILE`. It
+    /// reads them again before it refuses a node's.
     pub fn new(url: &str) -> Result<Self, Error> {
         let whole = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
         let base = Url::parse(&whole).ok().filter(|base| matches!(base.scheme(), "http" | "https"));
         let base = base.ok_or_else(|| Error::Url(url.to_owned()))?;
         // A node is near its clients, and a proxy meant for the internet could not reach it.
         let http = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
-        let http = http.tls_backend_preconfigured(tls::config(base.scheme() == "https")).build();
+        let http = http.tls_backend_preconfigured(tls::config()).build();
         Ok(Self {
             http: http.map_err(|error| Error::transport(&base, &error))?,
             base,
@@ -128,6 +129,16 @@ impl Client {
             format!("Bearer {}", token.trim()).try_into().map_err(|_| Error::AccessToken)?;
         token.set_sensitive(true);
         Ok(Self { access_token: Some(token), ..self })
+    }
+
+    /// Gives up on one of this client's calls after `patience`, as if its connection had broken.
+    pub async fn within<T>(
+        &self,
+        patience: Duration,
+        call: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let silence = || Error::interrupted(&self.base, format!("nothing came in {patience:?}"));
+        tokio::time::timeout(patience, call).await.unwrap_or_else(|_| Err(silence()))
     }
 
     /// Runs one read-only statement.
@@ -167,6 +178,7 @@ impl Client {
         from: Option<u64>,
         incremental: bool,
         after: Option<&str>,
+        patience: Duration,
     ) -> Result<(String, Lines), Error> {
         let settings = [
             flag("boundaries", true),
@@ -179,7 +191,7 @@ impl Client {
             Queries::One(statement) => post(&["subscriptions"]).json(statement),
             Queries::Several(statements) => post(&["subscriptions", "several"]).json(statements),
         };
-        let response = self.send(request, if from.is_some() { PROMPT } else { SLOW }).await?;
+        let response = self.send(request, patience).await?;
         let id =
             response.headers().get(meshrow_api::QUERY_ID_HEADER).and_then(|id| id.to_str().ok());
         // A node repeats its last boundary every few seconds, so a silent one is gone.
@@ -409,8 +421,7 @@ impl Client {
                 Err(_) => Err(Error::reply(&self.base, format!("HTTP status {status}"))),
             }
         };
-        let silence = || Error::interrupted(&self.base, format!("nothing came in {patience:?}"));
-        tokio::time::timeout(patience, exchange).await.unwrap_or_else(|_| Err(silence()))
+        self.within(patience, exchange).await
     }
 }
 

@@ -14,7 +14,7 @@ pub enum Error {
     /// The request was never sent.
     #[error("cannot reach a node at {url}: {cause}")]
     Unreachable { url: String, cause: String },
-    /// The request was never sent, and trying again will not help.
+    /// The request was never sent, and trying again helps only once a certificate has changed.
     #[error("no secure connection to {url}: {cause}")]
     Tls { url: String, cause: String },
     /// The request may have been carried out, but its reply did not arrive whole.
@@ -52,6 +52,16 @@ impl Error {
                 self.code(),
                 Some(Code::Unconfirmed | Code::UnknownOutcome | Code::Internal)
             )
+    }
+
+    /// Whether another try may succeed, given whether a node has ever answered at this address.
+    pub(crate) fn may_pass(&self, has_answered: bool) -> bool {
+        match self {
+            // Where a node has answered before, these come from what stands in for it.
+            Self::Reply { .. } | Self::Tls { .. } => has_answered,
+            _ if self.code() == Some(Code::TokenTimeout) => has_answered,
+            _ => self.is_retryable() || self.may_have_committed(),
+        }
     }
 
     pub(crate) fn transport(url: &reqwest::Url, error: &reqwest::Error) -> Self {

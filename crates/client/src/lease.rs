@@ -6,10 +6,10 @@ use meshrow_api::{Code, LeaseReply, LeaseRequest, WriteReply};
 use tokio::time::sleep;
 
 use crate::client::PROMPT;
-use crate::{Client, Error};
+use crate::{Client, Error, Retry};
 
 /// How soon a renewal that failed is tried again. Timers count as soon as the node answers.
-const RETRY: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
 /// A lease on one node. If it is neither renewed nor ended, its rows go after its TTL.
 ///
@@ -19,7 +19,7 @@ const RETRY: Duration = Duration::from_millis(200);
 ///
 /// loop {
 ///     let lease = client.lease(10).await?;
-///     let insert = "INSERT INTO instances VALUES ('shop', '10.0.0.7:80', ?)";
+///     let insert = "INSERT INTO instances (service, address, lease) VALUES ('shop', '10.0.0.7:80', ?)";
 ///     client.execute(&[Statement::new(insert, [lease.id().into()])]).await?;
 ///     lease.keep_alive().await?;
 /// }
@@ -57,14 +57,30 @@ impl Lease {
     /// Renews it three times a TTL, through any restart or outage of its node. It returns `Ok` once
     /// the lease has ended all the same, and an error if the node refuses this client.
     pub async fn keep_alive(&self) -> Result<(), Error> {
+        self.keep_alive_and(|_| ()).await
+    }
+
+    /// [`keep_alive`](Self::keep_alive), which shows `watch` each renewal, and each failure that it rides out.
+    pub async fn keep_alive_and(
+        &self,
+        mut watch: impl FnMut(Result<(), &Error>),
+    ) -> Result<(), Error> {
+        let mut retry = Retry::at_most(LONGEST_PAUSE);
         loop {
-            let pause = match self.renew().await.map_err(|error| (error.code(), error)) {
-                Ok(()) => self.ttl / 3,
+            match self.renew().await.map_err(|error| (error.code(), error)) {
+                Ok(()) => {
+                    watch(Ok(()));
+                    retry = retry.after_answer();
+                    sleep(self.ttl / 3).await;
+                }
                 Err((Some(Code::LeaseGone), _)) => return Ok(()),
                 Err((Some(Code::Unauthorized | Code::Forbidden), error)) => return Err(error),
-                Err(_) => RETRY,
-            };
-            sleep(pause).await;
+                // Giving up would cost the lease, so it is tried again whatever else has failed.
+                Err((_, error)) => {
+                    watch(Err(&error));
+                    retry.pause().await;
+                }
+            }
         }
     }
 

@@ -6,12 +6,10 @@ use meshrow_api::{ChangeKind, Code, QueryEvent, Statement, Value};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::client::{PROMPT, SLOW};
 use crate::lines::{Lines, joined};
 use crate::progress::{NodeClock, Place};
-use crate::{Client, Error, Progress};
-
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+use crate::{Client, Error, Progress, Retry};
 
 #[derive(Clone, Debug)]
 pub(crate) enum Queries {
@@ -55,6 +53,10 @@ pub struct Subscription {
     coming: Vec<Coming>,
     /// How long to wait before connecting. Zero until a connection fails.
     pause: Duration,
+    retry: Retry,
+    /// How long to wait for the head of the reply. A node is silent until it has the first result, so a
+    /// slow query looks like a frozen node. The next try after a silence therefore waits longer.
+    patience: Duration,
 }
 
 #[derive(Debug)]
@@ -112,6 +114,8 @@ impl Subscription {
             applied: watch::Sender::default(),
             coming: vec![Coming::default(); count],
             pause: Duration::ZERO,
+            retry: Retry::default(),
+            patience: PROMPT,
         }
     }
 
@@ -163,7 +167,7 @@ impl Subscription {
             self.given.is_cut = true;
             self.applied.send_replace(self.given.clone());
             self.coming.fill_with(Coming::default);
-            self.pause = (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+            self.pause = self.retry.next_pause();
             if matches!(error, Error::Query(_)) || error.code() == Some(Code::StartOver) {
                 self.position = None;
             } else if self.depends_on_schema(&error)
@@ -178,7 +182,7 @@ impl Subscription {
                 self.after = None;
             } else {
                 // The token may cover a write that was lost with its node, so the next try goes without.
-                let may_pass = self.may_pass(&error);
+                let may_pass = error.may_pass(self.has_begun());
                 let is_late = matches!(error.code(), Some(Code::TokenTimeout | Code::TokenExpired));
                 let cause = self.doubted.take().filter(|_| is_late).unwrap_or(error);
                 return if may_pass { Ok(vec![Update::Interrupted(cause)]) } else { Err(cause) };
@@ -201,30 +205,23 @@ impl Subscription {
         !self.given.stream.is_empty()
     }
 
-    /// Whether another attempt may succeed.
-    fn may_pass(&self, error: &Error) -> bool {
-        match error {
-            Error::Interrupted { .. } => true,
-            // Where a node has answered before, this comes from what stands in for it.
-            Error::Reply { .. } | Error::Tls { .. } => self.has_begun(),
-            _ if error.code() == Some(Code::TokenTimeout) => self.has_begun(),
-            _ => error.is_retryable(),
-        }
-    }
-
     async fn connect(&mut self) -> Result<Open, Error> {
         loop {
             if let Some(open) = joined(&mut self.opening).await {
+                let was_silent = matches!(open, Err(Error::Interrupted { .. }));
+                let longer = (self.patience * 5).min(SLOW);
+                self.patience = if was_silent && self.position.is_none() { longer } else { PROMPT };
                 return open;
             }
             // The address may lead to another node each time.
             let seen = self.token.iter().filter(|_| self.doubted.is_some());
             let after = self.after.iter().chain(seen).cloned().reduce(|a, b| format!("{a},{b}"));
             let (client, queries) = (self.client.clone(), self.queries.clone());
-            let Self { pause, position, incremental, .. } = *self;
+            let Self { pause, position, incremental, patience, .. } = *self;
             self.opening.spawn(async move {
                 tokio::time::sleep(pause).await;
-                let open = client.listen(&queries, position, incremental, after.as_deref());
+                let open =
+                    client.listen(&queries, position, incremental, after.as_deref(), patience);
                 let (stream, lines) = open.await?;
                 Ok(Open { stream, lines, clock: NodeClock::start() })
             });
@@ -266,6 +263,7 @@ impl Subscription {
             if is_reset || self.coming.iter().any(|coming| !coming.changes.is_empty()) {
                 self.applied.send_modify(|applied| applied.note_next(delay));
                 (self.position, self.token, self.pause) = (change_id, token, Duration::ZERO);
+                self.retry = self.retry.after_answer();
                 return Ok(self.coming.iter_mut().map(|coming| coming.take(is_reset)).collect());
             }
             self.applied.send_replace(self.given.clone());

@@ -1,6 +1,6 @@
 //! Which servers a client trusts.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
@@ -13,22 +13,26 @@ use rustls::{CertificateError, DigitallySignedStruct, Error, RootCertStore, Sign
 /// That is what `openssl req -x509` makes.
 #[derive(Debug)]
 struct Verifier {
-    trusted: Vec<CertificateDer<'static>>,
-    roots: RootCertStore,
+    trust: Mutex<Trust>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
-/// Without `https`, it spares the time to load any certificates.
-pub(crate) fn config(https: bool) -> rustls::ClientConfig {
-    let trusted = if https { rustls_native_certs::load_native_certs().certs } else { Vec::new() };
-    let (provider, mut roots) = (crypto::aws_lc_rs::default_provider(), RootCertStore::empty());
-    roots.add_parsable_certificates(trusted.iter().cloned());
+#[derive(Debug)]
+struct Trust {
+    trusted: Vec<CertificateDer<'static>>,
+    roots: RootCertStore,
+}
+
+/// It loads no certificate until a node shows one.
+pub(crate) fn config() -> rustls::ClientConfig {
+    let provider = crypto::aws_lc_rs::default_provider();
     let algorithms = provider.signature_verification_algorithms;
+    let trust = Mutex::new(Trust::of(Vec::new()));
     rustls::ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()
         .expect("the provider supports the default versions")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Verifier { trusted, roots, algorithms }))
+        .with_custom_certificate_verifier(Arc::new(Verifier { trust, algorithms }))
         .with_no_client_auth()
 }
 
@@ -56,16 +60,22 @@ fn is_an_authoritys(error: &Error) -> bool {
     other.0.downcast_ref() == Some(&webpki::Error::CaUsedAsEndEntity)
 }
 
-impl ServerCertVerifier for Verifier {
-    fn verify_server_cert(
+impl Trust {
+    fn of(trusted: Vec<CertificateDer<'static>>) -> Self {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(trusted.iter().cloned());
+        Self { trusted, roots }
+    }
+
+    fn check(
         &self,
         shown: &CertificateDer<'_>,
         chain: &[CertificateDer<'_>],
         name: &ServerName<'_>,
-        _: &[u8],
         now: UnixTime,
+        algorithms: &WebPkiSupportedAlgorithms,
     ) -> Result<ServerCertVerified, Error> {
-        let (parsed, algorithms) = (ParsedCertificate::try_from(shown)?, self.algorithms.all);
+        let (parsed, algorithms) = (ParsedCertificate::try_from(shown)?, algorithms.all);
         let is_trusted_itself = self.trusted.contains(shown);
         match verify_server_cert_signed_by_trust_anchor(
             &parsed,
@@ -87,6 +97,24 @@ impl ServerCertVerifier for Verifier {
             other => other?,
         }
         Ok(ServerCertVerified::assertion())
+    }
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        shown: &CertificateDer<'_>,
+        chain: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        _: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let mut trust = self.trust.lock().unwrap_or_else(PoisonError::into_inner);
+        trust.check(shown, chain, name, now, &self.algorithms).or_else(|_| {
+            // The node's certificate may have been renewed, and the file with it.
+            *trust = Trust::of(rustls_native_certs::load_native_certs().certs);
+            trust.check(shown, chain, name, now, &self.algorithms)
+        })
     }
 
     fn verify_tls12_signature(

@@ -3,6 +3,7 @@
 //! A query of it is translated like any other. It then runs on a small SQLite database in memory,
 //! which has just the tables that it names.
 
+mod cancelling;
 mod definitions;
 mod functions;
 mod objects;
@@ -113,6 +114,9 @@ pub(crate) fn query(
     cancel: Arc<AtomicBool>,
     sink: &mut dyn RowSink,
 ) -> Result<(), ApiError> {
+    if let Err(error) = cancelling::check(sql) {
+        return Err(ApiError::new(Code::BadSql, &context.failure.get_or_init(|| error).message));
+    }
     // Reading the views takes SQLite, which is not for the middle of a statement.
     context.schema.objects();
     let mut conn = open(context, sql).map_err(refusal)?;

@@ -107,6 +107,21 @@ async fn postgres_clients_see_and_cancel_sessions_and_streams() {
     };
     assert!(error.as_db_error().unwrap().message().contains("user request"), "{error:?}");
 
+    // These would also cancel statements whose rows the limit drops.
+    let oldest = "FROM pg_stat_activity WHERE pid <> pg_backend_pid() ORDER BY query_start LIMIT 1";
+    for cancel in [oldest.to_owned(), format!("FROM (SELECT pid {oldest}) it")] {
+        let error = ops.query(&format!("SELECT pg_cancel_backend(pid) {cancel}"), &[]).await;
+        assert_eq!(error.unwrap_err().code().unwrap().code(), "0A000");
+    }
+    let none = "(SELECT pid FROM pg_stat_activity WHERE pid < 0 ORDER BY query_start LIMIT 1)";
+    for cancel in [
+        none.to_owned(),
+        format!("pid) FROM pg_stat_activity WHERE (pid IN {none}"),
+        format!("pid) FROM pg_stat_activity WHERE (pid = {none}"),
+    ] {
+        ops.query(&format!("SELECT pg_cancel_backend({cancel})"), &[]).await.unwrap();
+    }
+
     let cancel =
         "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE backend_type = 'subscription'";
     assert!(ops.query_one(cancel, &[]).await.unwrap().get::<_, bool>(0));

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Seek, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use meshrow_client::Client;
@@ -33,8 +33,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let unwritable = || format!("cannot write {}", file.display());
         let bytes = download(&client, draft.as_file(), unwritable).await?;
         destination.finish()?;
+        remove_side_files(&file)?;
         Ok(say(format!("Wrote {} ({})", file.display(), size(bytes)))?)
     })
+}
+
+/// SQLite would take what an earlier file of this name has left for the backup's latest pages.
+fn remove_side_files(backup: &Path) -> anyhow::Result<()> {
+    for suffix in ["-wal", "-shm", "-journal"] {
+        let mut path = backup.as_os_str().to_owned();
+        path.push(suffix);
+        if let Err(error) = std::fs::remove_file(&path)
+            && Path::new(&path).exists()
+        {
+            return Err(error)
+                .context(format!("cannot remove {}, which an earlier file left", path.display()));
+        }
+    }
+    Ok(())
 }
 
 /// Unlike other output, a backup whose reader leaves early is a failure.

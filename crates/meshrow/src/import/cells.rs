@@ -55,6 +55,10 @@ pub struct Cells<'t> {
 }
 
 impl<'t> Cells<'t> {
+    pub fn holds_any_text(&self) -> bool {
+        self.column.declared_type.is_empty() || self.affinity == Affinity::Text && !self.is_held
+    }
+
     pub fn new(table: &Table, column: &'t Column, converts: bool) -> Self {
         let kind = column_type(&column.declared_type);
         Self {

@@ -13,6 +13,7 @@ use rusqlite::{Connection, ErrorCode, params_from_iter};
 
 use super::source::{Source, Table, unless_damaged};
 use super::trial::Trial;
+use super::wide;
 
 /// The values of one column that change in one way.
 pub struct Change {
@@ -129,6 +130,14 @@ pub fn find(
         let stored = |&at: &usize| {
             converted[at].as_ref().map_or(row.get_ref_unwrap(at), |it| as_sqlite(it.as_ref()))
         };
+        if target.is_linearizable() {
+            let given = Vec::from_iter((0..columns.len()).map(|at| row.get_ref_unwrap(at)));
+            let late = wide::late_columns(table, target, &given)?;
+            if let Some(trial) = trial.as_ref().filter(|_| !late.is_empty()) {
+                let values = Vec::from_iter((0..columns.len()).map(|at| stored(&at)));
+                trial.pass_through(&wide::first_form(table, target, &values, &late))?;
+            }
+        }
         if let Some(trial) = &mut trial {
             let expected = (0..table.expected.len() + table.regenerated.len())
                 .map(|at| row.get_ref_unwrap(columns.len() + at));

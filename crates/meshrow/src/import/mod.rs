@@ -10,14 +10,16 @@ mod sender;
 mod source;
 mod trial;
 mod twins;
+mod wide;
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use meshrow_client::api::words::count;
-use meshrow_client::{Client, Statement};
+use meshrow_client::{Client, QueryOptions, Statement};
 use meshrow_node::decode_text;
 use meshrow_schema::lexer::{calls, tokenize};
 use meshrow_schema::{Catalog, Column, quote};
@@ -28,7 +30,7 @@ use self::cells::Writer;
 use self::records::Filling;
 use self::sender::Sender;
 use self::source::{Batch, Source, State, Table};
-use self::trial::Trial;
+use self::trial::{Present, Trial};
 use crate::schema::live_schema;
 use crate::target::{InputFile, Target, is_standard_stream, private_folder};
 use crate::terminal::{remark, say};
@@ -69,7 +71,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let mut source = source.with_context(|| format!("cannot read {}", args.file.display()))?;
         source.fit_to(&live);
         check_empty(&client, &source, &live, args.replace).await?;
-        let changes = check_values(&source, &live, args.convert).context("nothing was imported")?;
+        let present = rows_with_unique_values(&client, &source, &live).await?;
+        let changes = check_values(&source, &live, &present, args.convert).context("nothing was imported")?;
         if args.replace && !args.convert {
             twins::check(&client, &source, &live).await.context("nothing was imported")?;
         }
@@ -89,14 +92,25 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let head = format!("INSERT INTO {}{alias} ({})", quote(&table.name), columns.join(", "));
             // If defaults make its keys, it was empty, so a conflict is between two of the file's rows.
             let target = live.table(&table.name).filter(|it| made_up_key(table, it).is_none());
-            let tail = target.map(|it| overwriting(table, it));
-            let tail = tail.filter(|_| args.replace).unwrap_or_default();
-            let is_linearizable = complete.table(&table.name).is_some_and(|it| it.is_linearizable());
-            let mut sender = Sender::new(&client, is_linearizable);
-            let copy = source.for_each_batch(table, sender.room, async |batch| {
-                let Batch { tuples, params, rows, .. } = batch;
+            let tail = |late: &[String]| {
+                target.filter(|_| args.replace).map(|it| overwriting(table, it, late)).unwrap_or_default()
+            };
+            let linearizable = complete.table(&table.name).filter(|it| it.is_linearizable());
+            let (mut sender, usual_tail) = (Sender::new(&client, linearizable.is_some()), tail(&[]));
+            if present.get(&table.name).is_some_and(|rows| !rows.is_empty()) {
+                // One row may take a unique value that an earlier one gives up, as it did in the trial.
+                sender.keep_order();
+            }
+            let copy = source.for_each_batch(table, linearizable, sender.room, async |batch| {
+                let Batch { tuples, params, rows, late, .. } = batch;
+                let (late, updates): (Vec<_>, Vec<_>) = late.into_iter().unzip();
+                let tail = if late.is_empty() { &usual_tail } else { &tail(&late) };
                 let statement = Statement::new(format!("{head} VALUES {tuples}{tail}"), params);
                 sender.send(statement, rows).await?;
+                for update in updates {
+                    sender.finish().await?;
+                    sender.send(update, 0).await?;
+                }
                 bar.set_position(before + sender.rows);
                 Ok(())
             });
@@ -216,9 +230,32 @@ fn check_backup(path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The fleet's rows of each table that has a unique index, for the file's to be tried beside.
+async fn rows_with_unique_values(
+    client: &Client,
+    source: &Source,
+    live: &Catalog,
+) -> anyhow::Result<HashMap<String, Present>> {
+    let mut present = HashMap::new();
+    for Table { name, .. } in &source.tables {
+        let has_unique = !trial::unique_indexes(live, name).is_empty();
+        let Some(target) = live.table(name).filter(|_| has_unique) else { continue };
+        let sql =
+            format!("SELECT {} FROM {}", source::list(&trial::stored_columns(target)), quote(name));
+        let rows = client.query_with(sql.as_str(), &QueryOptions::linearizable()).await?;
+        present.insert(name.clone(), rows.collect().await?);
+    }
+    Ok(present)
+}
+
 /// Describes the values that will be stored in another form. Without `convert`, each must still
 /// mean what it does in the file.
-fn check_values(source: &Source, live: &Catalog, convert: bool) -> anyhow::Result<Vec<String>> {
+fn check_values(
+    source: &Source,
+    live: &Catalog,
+    present: &HashMap<String, Present>,
+    convert: bool,
+) -> anyhow::Result<Vec<String>> {
     let mut all = Vec::new();
     for table in &source.tables {
         let is_view = live.views.iter().any(|it| it.name.eq_ignore_ascii_case(&table.name));
@@ -227,12 +264,15 @@ fn check_values(source: &Source, live: &Catalog, convert: bool) -> anyhow::Resul
             "{} is a view in the fleet. Drop it, or leave it out with --table",
             table.name
         );
-        let ddl = source.objects.iter().find(|it| it.table == table.name).map(|it| &it.sql);
+        let own = source.objects.iter().filter(|it| it.table == table.name);
+        let ddl = Vec::from_iter(own.map(|it| &it.sql));
         // A table that cannot replicate is refused when it is created.
-        let planned = Catalog::from_ddl(ddl.as_slice()).unwrap_or_default();
+        let planned =
+            Catalog::from_ddl(&ddl).or_else(|_| Catalog::from_ddl(&ddl[..1])).unwrap_or_default();
         let catalog = if live.table(&table.name).is_some() { live } else { &planned };
         if let Some(target) = catalog.table(&table.name) {
-            let trial = Trial::of(table, catalog, target);
+            let trial =
+                Trial::of(table, catalog, target, present.get(&table.name).unwrap_or(&Vec::new()));
             let found = trial.and_then(|trial| changes::find(source, table, target, trial));
             all.extend(found.with_context(|| format!("table {}", table.name))?);
         }
@@ -258,13 +298,16 @@ fn check_values(source: &Source, live: &Catalog, convert: bool) -> anyhow::Resul
     Ok(all.into_iter().map(|change| change.description).chain(views).collect())
 }
 
-/// The clause that overwrites a row's values in the file's columns, and leaves its others.
-fn overwriting(table: &Table, target: &meshrow_schema::Table) -> String {
+/// The clause that overwrites a row's values in the file's columns, and leaves its others and the `late` ones.
+fn overwriting(table: &Table, target: &meshrow_schema::Table, late: &[String]) -> String {
     // Under another collation, an equal key may be spelt another way.
     let is_fixed = |id| target.key.iter().any(|it| it.column == id && it.collation == "BINARY");
     let names =
         table.columns.iter().filter(|it| !target.column(it).is_some_and(|it| is_fixed(it.id)));
-    let list: Vec<_> = names.map(|name| format!("{0} = excluded.{0}", quote(name))).collect();
+    let list: Vec<_> = names
+        .filter(|it| !late.contains(it))
+        .map(|name| format!("{0} = excluded.{0}", quote(name)))
+        .collect();
     // Without a target, it would take a row that only shares a unique value for the file's.
     let key = Vec::from_iter(target.key_columns().map(|it| quote(&it.name))).join(", ");
     let key = if target.is_linearizable() { format!("({key}) ") } else { String::new() };

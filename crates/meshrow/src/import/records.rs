@@ -115,8 +115,9 @@ pub fn stage(text: String, filling: Filling, database: &Path) -> Result<Notation
             Notation::Json
         }
         _ => {
+            let has_backslash = text.contains('\\');
             let csv = Csv::new(text, |it| filling.table.column(it).is_some());
-            stage_csv(&conn, filling, csv)?;
+            stage_csv(&conn, filling, csv, has_backslash)?;
             Notation::Csv
         }
     };
@@ -124,7 +125,7 @@ pub fn stage(text: String, filling: Filling, database: &Path) -> Result<Notation
     Ok(notation)
 }
 
-fn stage_csv(conn: &Connection, filling: Filling, mut csv: Csv) -> Result<()> {
+fn stage_csv(conn: &Connection, filling: Filling, mut csv: Csv, has_backslash: bool) -> Result<()> {
     let writer = filling.writer;
     if writer == Some(Writer::Copy) {
         csv = csv.with_escapes();
@@ -143,6 +144,18 @@ fn stage_csv(conn: &Connection, filling: Filling, mut csv: Csv) -> Result<()> {
     let mut cells = cells.context("its first line must name the columns")?;
     let columns = Vec::from_iter(cells.iter().map(|it| it.column));
     create(conn, filling.table, &columns)?;
+    if writer.is_none()
+        && !has_backslash
+        && csv.delimiter() == b'\t'
+        && let Some(line) = first_doubtful_blank(&csv, &cells)?
+    {
+        ensure!(
+            filling.converts,
+            "line {line} has an empty field, which is empty text in COPY's text format, and NULL in \
+             any other. Pass --written-by copy for empty text, or --written-by other for NULL"
+        );
+        remark(format!("Taking empty fields for NULL, as in line {line}"));
+    }
     let may_be_exported = |_, row: Vec<Option<CsvField>>| {
         Ok(row
             .iter()
@@ -179,6 +192,18 @@ fn stage_csv(conn: &Connection, filling: Filling, mut csv: Csv) -> Result<()> {
         Ok(true)
     })?;
     Ok(())
+}
+
+/// The first line with an empty field, unless one shows that `COPY` did not write the file: it leaves
+/// only text empty.
+fn first_doubtful_blank(csv: &Csv, cells: &[Cells]) -> Result<Option<u64>> {
+    let mut first = None;
+    let may_be_copys = csv.read(|line, row| {
+        let mut blanks = row.iter().zip(cells).filter(|it| it.0.is_none()).peekable();
+        first = first.or(blanks.peek().map(|_| line));
+        Ok(blanks.all(|it| it.1.holds_any_text()))
+    })?;
+    Ok(first.filter(|_| may_be_copys))
 }
 
 /// Whether a row spans lines that each have a tab for every column, as in a file with no quoting.

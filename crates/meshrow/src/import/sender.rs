@@ -1,10 +1,10 @@
 //! Keeps a few inserts under way, so that reading, parsing and writing overlap.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use meshrow_client::{Client, Code, Error, Statement, WriteOptions};
+use meshrow_client::{Client, Retry, Statement, WriteOptions};
 use tokio::task::JoinHandle;
 
 const UNDER_WAY: usize = 6;
@@ -12,12 +12,13 @@ const UNDER_WAY: usize = 6;
 const TRANSACTION: (u64, usize) = (2000, 1 << 20);
 /// The leader of the linearizable tables runs all claims in turn, and limits their time and size.
 const FOR_LEADER: (u64, usize) = (500, meshrow_store::MAX_FORWARDED_BYTES / 4);
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const MAX_TRIES: u32 = 300;
+/// How long an insert is tried again after its first failure.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Sender<'a> {
     client: &'a Client,
     most_rows: u64,
+    most_under_way: usize,
     /// Only a transaction of one statement is larger.
     pub room: usize,
     /// The next transaction, with its rows and its size.
@@ -33,14 +34,19 @@ impl<'a> Sender<'a> {
         let (most_rows, room) =
             if is_linearizable { FOR_LEADER } else { (TRANSACTION.0, usize::MAX) };
         let (gathered, under_way) = Default::default();
-        Self { client, most_rows, room, gathered, under_way, rows: 0 }
+        Self { client, most_rows, most_under_way: UNDER_WAY, room, gathered, under_way, rows: 0 }
+    }
+
+    /// Makes each transaction wait for the one before it.
+    pub fn keep_order(&mut self) {
+        self.most_under_way = 0;
     }
 
     /// The error may be an earlier insert's.
     pub async fn send(&mut self, statement: Statement, rows: u64) -> Result<()> {
         if self.gathered.2 + statement.size() > self.room {
             self.start();
-            self.wait_until(UNDER_WAY).await?;
+            self.wait_until(self.most_under_way).await?;
         }
         let (statements, all_rows, size) = &mut self.gathered;
         (*all_rows, *size) = (*all_rows + rows, *size + statement.size());
@@ -49,7 +55,7 @@ impl<'a> Sender<'a> {
             return Ok(());
         }
         // Very long values would take too much memory otherwise.
-        let most = if *size > 4 * TRANSACTION.1 { 0 } else { UNDER_WAY };
+        let most = if *size > 4 * TRANSACTION.1 { 0 } else { self.most_under_way };
         self.start();
         self.wait_until(most).await
     }
@@ -77,21 +83,15 @@ impl<'a> Sender<'a> {
 }
 
 async fn insert(client: Client, statements: Vec<Statement>) -> Result<()> {
-    let (mut tries, mut options) = (0, WriteOptions::default());
-    loop {
-        tries += 1;
-        let outcome = client.execute_keyed(&statements, &mut options).await;
-        let is_reply_lost = |error: &Error| {
-            matches!(error, Error::Interrupted { .. }) || error.code() == Some(Code::UnknownOutcome)
-        };
-        let may_repeat = |error: &Error| {
-            error.is_retryable() || options.idempotency_key.is_some() && is_reply_lost(error)
-        };
-        match outcome {
-            Err(error) if may_repeat(&error) && tries < MAX_TRIES => {
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-            outcome => return Ok(outcome.map(drop)?),
+    let (mut retry, mut options) = (Retry::default().after_answer(), WriteOptions::default());
+    let mut first_failure = None;
+    while let Err(error) = client.execute_keyed(&statements, &mut options).await {
+        let is_safe = !error.may_have_committed() || options.idempotency_key.is_some();
+        let is_late = first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE;
+        if !is_safe || is_late || !retry.may_pass(&error) {
+            return Err(error.into());
         }
+        retry.pause().await;
     }
+    Ok(())
 }

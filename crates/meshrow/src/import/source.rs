@@ -4,14 +4,16 @@ use std::path::Path;
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
+use meshrow_client::Statement;
 use meshrow_client::api::Value;
 use meshrow_schema::lexer::{Kind, tokenize};
-use meshrow_schema::{Catalog, TableText, quote};
+use meshrow_schema::{Catalog, LOCKS, TableText, quote};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use super::integrity::Findings;
 use super::records::Notation;
+use super::wide;
 
 const BATCH_BYTES: usize = 1 << 20;
 /// With two for each of 2,000 columns in one more row, this stays under SQLite's limit on parameters.
@@ -92,6 +94,8 @@ pub struct Batch {
     pub tuples: String,
     pub params: Vec<Value>,
     pub rows: u64,
+    /// If it is one [wide] row: the name of each column that it leaves for later, and the update.
+    pub late: Vec<(String, Statement)>,
     bytes: usize,
 }
 
@@ -105,13 +109,16 @@ impl Source {
             .collect::<Result<_, _>>()?;
         let (mut objects, mut tables, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
         let mut leased = Vec::new();
+        let names_locks =
+            |sql: &str| tokenize(sql).iter().any(|it| it.unquoted().eq_ignore_ascii_case(LOCKS));
+        let has_view_of_locks = found.iter().any(|it| it.0 == "view" && names_locks(&it.2));
         for (kind, table, sql, is_bookkeeping) in found {
             if !only.is_empty() && !only.iter().any(|name| name.eq_ignore_ascii_case(&table)) {
                 continue;
             }
             // Both are made when they are needed. Their rows are of no use in another fleet, and in
             // this one an old row would free a lock that is held.
-            if [meshrow_schema::OUTCOMES, meshrow_schema::LOCKS].contains(&&*table) {
+            if table == meshrow_schema::OUTCOMES || table == LOCKS && !has_view_of_locks {
                 continue;
             }
             if is_bookkeeping {
@@ -125,7 +132,7 @@ impl Source {
             let sql = if kind == "view" { sql } else { with_plain_numbers(&sql) };
             if kind == "table" && is_of_leases(&table, &sql) {
                 leased.push(table.clone());
-            } else if kind == "table" {
+            } else if kind == "table" && table != LOCKS {
                 tables.push(Table::describe(&conn, &table, &sql, state)?);
             }
             objects.push(Object { table, sql });
@@ -135,7 +142,7 @@ impl Source {
             let found = names.any(|it| it.eq_ignore_ascii_case(name));
             ensure!(found, "it has no table called {name}");
         }
-        ensure!(!tables.is_empty() || !leased.is_empty(), "it has no tables");
+        ensure!(!tables.is_empty() || !leased.is_empty() || has_view_of_locks, "it has no tables");
         if matches!(state, State::Unknown) {
             check(path, &mut tables)?;
         }
@@ -188,6 +195,7 @@ impl Source {
     pub async fn for_each_batch(
         &self,
         table: &Table,
+        linearizable: Option<&meshrow_schema::Table>,
         room: usize,
         mut take: impl AsyncFnMut(Batch) -> Result<()>,
     ) -> Result<Option<String>> {
@@ -203,6 +211,12 @@ impl Source {
             let cells = || (0..table.columns.len()).map(|column| row.get_ref_unwrap(column));
             if batch.rows > 0 && batch.most_with(cells()) > room {
                 take(std::mem::take(&mut batch)).await?;
+            }
+            if let Some(target) = linearizable
+                && let Some(wide) = Batch::of_wide_row(table, target, &Vec::from_iter(cells()))?
+            {
+                take(wide).await?;
+                continue;
             }
             batch.push(cells());
             if batch.bytes >= BATCH_BYTES
@@ -240,7 +254,15 @@ pub fn list(names: &[String]) -> String {
 
 pub fn connect(path: &Path) -> rusqlite::Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let conn = Connection::open_with_flags(path, flags)?;
+    // Only a backup is no whole number of pages. Its checksum covers no WAL or journal beside it, which
+    // SQLite ignores if it is told that the file cannot change.
+    let conn = if path.metadata().is_ok_and(|it| it.len() % 512 != 0) {
+        let escaped = path.as_os_str().as_encoded_bytes().iter().map(|it| format!("%{it:02x}"));
+        let uri = format!("file:{}?immutable=1", String::from_iter(escaped));
+        Connection::open_with_flags(uri, flags | OpenFlags::SQLITE_OPEN_URI)?
+    } else {
+        Connection::open_with_flags(path, flags)?
+    };
     // Reading a table in key order may jump all over the file.
     conn.execute_batch("PRAGMA mmap_size = 2147418112; BEGIN").map(|()| conn)
 }
@@ -346,6 +368,31 @@ impl Table {
 }
 
 impl Batch {
+    /// Nothing if the row fits in one write.
+    fn of_wide_row(
+        table: &Table,
+        target: &meshrow_schema::Table,
+        row: &[ValueRef],
+    ) -> Result<Option<Self>> {
+        let late = wide::late_columns(table, target, row)?;
+        if late.is_empty() {
+            return Ok(None);
+        }
+        let (mut batch, key) = (Self::default(), wide::key_places(table, target)?);
+        batch.push(wide::first_form(table, target, row, &late).into_iter());
+        for at in late {
+            let mut update = Self::default();
+            let mut equate =
+                |at: &usize| format!("{} = {}", quote(&table.columns[*at]), update.bind(row[*at]));
+            let (set, key) = (equate(&at), Vec::from_iter(key.iter().map(equate)).join(" AND "));
+            let sql = format!("UPDATE {} SET {set} WHERE {key}", quote(&table.name));
+            batch
+                .late
+                .push((table.columns[at].clone(), Statement::new(sql, update.params).expecting(1)));
+        }
+        Ok(Some(batch))
+    }
+
     /// The most that its parameters would take with one more row. A byte may be sent as two digits.
     fn most_with<'a>(&self, cells: impl ExactSizeIterator<Item = ValueRef<'a>>) -> usize {
         let values = self.params.len() + cells.len();

@@ -1,14 +1,16 @@
 //! Tries a file's rows on a private copy of the fleet's table, so that no constraint stops an import halfway.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
+use meshrow_client::api::Value;
 use meshrow_client::api::words::count;
 use meshrow_schema::lexer::{Token, tokenize, tokens};
 use meshrow_schema::{Catalog, quote};
-use meshrow_values::from_sqlite;
+use meshrow_values::{as_sqlite, from_sqlite};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, params_from_iter};
 
 use super::changes::{Change, show};
+use super::overwriting;
 use super::source::{Table, list};
 
 pub struct Trial<'t> {
@@ -17,6 +19,31 @@ pub struct Trial<'t> {
     insert: String,
     clear: String,
     regenerated: Vec<Regenerated>,
+    /// If the table has unique indexes: a copy that keeps all rows, and the statement that adds one.
+    whole: Option<(Connection, String)>,
+}
+
+/// The rows that the fleet's table has, in its [stored columns](stored_columns).
+pub type Present = Vec<Vec<Value>>;
+
+pub fn stored_columns(target: &meshrow_schema::Table) -> Vec<String> {
+    target.columns.iter().filter(|it| it.generated.is_none()).map(|it| it.name.clone()).collect()
+}
+
+pub fn unique_indexes<'c>(catalog: &'c Catalog, table: &str) -> Vec<&'c str> {
+    let own = catalog.indexes.iter().filter(|it| it.table.eq_ignore_ascii_case(table));
+    own.filter(|it| it.is_unique()).map(|it| it.sql.as_str()).collect()
+}
+
+fn insert_into(table: &str, columns: &[String]) -> String {
+    // In a clause that overwrites, a table called `excluded` would hide the new row.
+    let marks = vec!["?"; columns.len()].join(", ");
+    format!("INSERT INTO {} AS own ({}) VALUES ({marks})", quote(table), list(columns))
+}
+
+fn refusal(values: &[ValueRef], error: &rusqlite::Error) -> anyhow::Error {
+    let shown = Vec::from_iter(values.iter().take(8).map(|it| show(&from_sqlite(*it))));
+    anyhow!("it would refuse the row ({}): {error}. Correct or delete it", shown.join(", "))
 }
 
 /// What becomes of a [regenerated](Table::regenerated) column.
@@ -28,13 +55,15 @@ struct Regenerated {
 }
 
 impl<'t> Trial<'t> {
-    /// Nothing if the table has no rule beyond its columns' types. No rule reads two columns, so the
-    /// rows that the fleet has do not matter.
+    /// Nothing if the table has no rule beyond its columns' types. Only a unique index compares rows,
+    /// so only then do those that are `present` matter.
     pub fn of(
         table: &'t Table,
         catalog: &Catalog,
         target: &meshrow_schema::Table,
+        present: &Present,
     ) -> Result<Option<Self>> {
+        let unique = unique_indexes(catalog, &target.name);
         let indexes =
             catalog.indexes.iter().filter(|it| it.table.eq_ignore_ascii_case(&target.name));
         let computes = |sql: &&str| {
@@ -44,6 +73,7 @@ impl<'t> Trial<'t> {
         let indexes = Vec::from_iter(indexes.map(|it| it.sql.as_str()).filter(computes));
         let checks = tokenize(&target.sql).iter().filter(|it| it.is("CHECK")).count();
         if indexes.is_empty()
+            && unique.is_empty()
             && checks == target.regular_columns().len()
             && target.columns.iter().all(|it| it.generated.is_none())
         {
@@ -52,8 +82,23 @@ impl<'t> Trial<'t> {
         let (conn, name) = (Connection::open("")?, quote(&target.name));
         ["BEGIN", &target.sql].iter().chain(&indexes).try_for_each(|it| conn.execute_batch(it))?;
         conn.set_prepared_statement_cache_capacity(table.regenerated.len() + 2);
-        let marks = vec!["?"; table.columns.len()].join(", ");
-        let mut insert = format!("INSERT INTO {name} ({}) VALUES ({marks})", list(&table.columns));
+        let mut insert = insert_into(&target.name, &table.columns);
+        let mut whole = None;
+        if !unique.is_empty() {
+            let conn = Connection::open("")?;
+            ["BEGIN", &target.sql]
+                .iter()
+                .chain(&unique)
+                .try_for_each(|it| conn.execute_batch(it))?;
+            let fill = insert_into(&target.name, &stored_columns(target));
+            for row in present {
+                let values = row.iter().map(|it| as_sqlite(it.as_ref()));
+                conn.prepare_cached(&fill)?.execute(params_from_iter(values))?;
+            }
+            let tail =
+                if present.is_empty() { String::new() } else { overwriting(table, target, &[]) };
+            whole = Some((conn, format!("{insert}{tail}")));
+        }
         if !table.expected.is_empty() {
             insert += &format!(" RETURNING {}", list(&table.expected));
         }
@@ -63,7 +108,18 @@ impl<'t> Trial<'t> {
             changed: 0,
             first: String::new(),
         });
-        Ok(Some(Self { table, conn, insert, clear, regenerated: regenerated.collect() }))
+        Ok(Some(Self { table, conn, insert, clear, regenerated: regenerated.collect(), whole }))
+    }
+
+    /// Tries the form that a [wide](super::wide) row has at first, and keeps nothing of it.
+    pub fn pass_through(&self, values: &[ValueRef]) -> Result<()> {
+        let (conn, insert) =
+            self.whole.as_ref().map_or((&self.conn, &self.insert), |it| (&it.0, &it.1));
+        conn.execute_batch("SAVEPOINT passing")?;
+        let outcome = conn.prepare(insert)?.query(params_from_iter(values))?.next().map(drop);
+        conn.execute_batch("ROLLBACK TO passing; RELEASE passing")?;
+        let why = "a row is too long for one write to a linearizable table, and cannot be written in parts";
+        outcome.map_err(|error| refusal(values, &error).context(why))
     }
 
     /// `row` has the values to store, and then the file's for the columns that the fleet generates.
@@ -75,10 +131,11 @@ impl<'t> Trial<'t> {
             Ok(Vec::from_iter((0..expected.len()).map(|at| from_sqlite(row.get_ref_unwrap(at)))))
         };
         let outcome = insert.query_map(params_from_iter(values), generate)?.next().transpose();
-        let generated = outcome.or_else(|error| {
-            let shown = Vec::from_iter(values.iter().take(8).map(|it| show(&from_sqlite(*it))));
-            bail!("it would refuse the row ({}): {error}. Correct or delete it", shown.join(", "))
-        })?;
+        let generated = outcome.map_err(|error| refusal(values, &error))?;
+        if let Some((whole, insert)) = &self.whole {
+            let outcome = whole.prepare_cached(insert)?.execute(params_from_iter(values));
+            outcome.map_err(|error| refusal(values, &error))?;
+        }
         let all = self.table.expected.iter().zip(expected).zip(generated.unwrap_or_default());
         for ((name, given), own) in all {
             let given = from_sqlite(*given);

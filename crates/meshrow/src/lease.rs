@@ -1,23 +1,25 @@
 //! `meshrow lease`
 
+use std::convert::Infallible;
 use std::ffi::OsString;
-use std::process::Stdio;
-use std::time::{Duration, Instant};
+use std::future::pending;
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use meshrow_client::{Client, Code, Lease, Statement, WriteOptions};
-use rustix::process::{Pid, Signal, kill_process};
-use tokio::process::Child;
+use meshrow_client::{Client, Error, Lease, Retry, Statement, WriteOptions};
+use rustix::process::Signal;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::child::{self, LOST, STOPPING, signals};
+use crate::child::{self, Extent, LOST, STOPPING, Supervised};
 use crate::target::{Target, parse_ttl};
 use crate::terminal::remark;
+use crate::trouble::Trouble;
 
-/// The time between two checks, or two tries to register.
+/// The time between two checks, and the longest between two tries to end or take a lease.
 const GAP: Duration = Duration::from_millis(500);
-/// How long a node that is starting is waited for, and a command that is told to stop.
+/// How long a command that is told to stop is waited for, and a registration.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -57,99 +59,151 @@ pub fn run(Args { verb: Verb::Run(run), target }: Args) -> Result<()> {
 }
 
 impl Run {
+    fn ttl(&self) -> Duration {
+        Duration::from_secs(self.ttl.into())
+    }
+
     async fn supervise(&self, client: &Client) -> Result<i32> {
         let mut lease = self.first_lease(client).await?;
         let started = async {
-            if self.check.is_none() {
-                self.register(client, &lease).await?;
-            }
-            let signals = signals()?;
-            let mut command = child::command(&self.command[0]);
-            let child = command.args(&self.command[1..]).env("MESHROW_LEASE", lease.id()).spawn();
-            Ok((child.with_context(|| child::cannot_run(&self.command[0]))?, signals))
+            let signals = child::signals()?;
+            let command = Supervised::start(&self.command, Extent::Command, None, |it| {
+                it.env("MESHROW_LEASE", lease.id())
+            });
+            anyhow::Ok((command.await?, signals))
         };
-        let (mut child, mut signals) = match started.await {
+        let (mut command, mut signals) = match started.await {
             Ok(started) => started,
-            Err(error) => return Err(end(&lease, error).await),
+            Err(error) => {
+                self.end_at_exit(&lease).await;
+                return Err(error);
+            }
         };
-        let stop = tokio::select! {
-            outcome = attend(&mut child, &mut signals) => outcome?,
+        let next = tokio::select! {
+            next = attend(&mut command, &mut signals) => next,
             why = self.hold(client, &mut lease) => {
                 remark(format!("error: {why:#}, so the command is stopped"));
-                send(&child, Signal::TERM);
-                if timeout(PATIENCE, child.wait()).await.is_err() {
-                    child.kill().await?;
-                }
-                return Ok(LOST);
+                command.signal(Signal::TERM);
+                command.allow_until(Instant::now() + PATIENCE);
+                return command.wait().await.map(|_| LOST);
             }
         };
-        // Its rows go first, so that it gets no more work while it finishes.
-        let mut stop = end(&lease, stop).await;
-        while let Some(signal) = stop {
-            send(&child, signal);
-            stop = attend(&mut child, &mut signals).await?;
-        }
-        Ok(child::exit_code(child.wait().await?))
-    }
-
-    async fn first_lease(&self, client: &Client) -> Result<Lease> {
-        let began = Instant::now();
-        loop {
-            match client.lease(self.ttl.into()).await {
-                Err(error)
-                    if error.code().is_some_and(Code::is_retryable)
-                        && began.elapsed() < PATIENCE =>
-                {
-                    sleep(GAP).await
+        // Its rows go first, so that it gets no more work while it finishes. It is not kept
+        // waiting for a node that is away.
+        let has_ended = lease.end().await.is_ok();
+        let finish = async {
+            let mut next = next;
+            loop {
+                match next {
+                    Next::Stop(signal) => command.signal(signal),
+                    Next::Exited(status) => break status,
                 }
-                outcome => return Ok(outcome?),
+                next = attend(&mut command, &mut signals).await;
             }
+        };
+        let end = async {
+            if !has_ended {
+                self.end_at_exit(&lease).await;
+            }
+        };
+        Ok(tokio::join!(finish, end).0?.map_or(LOST, child::exit_code))
+    }
+
+    /// Waits for the node. The lease has its rows, unless a check must pass first.
+    async fn first_lease(&self, client: &Client) -> Result<Lease> {
+        let (mut retry, mut trouble) = (Retry::at_most(GAP), Trouble::default());
+        loop {
+            let lease = match client.lease(self.ttl.into()).await {
+                Err(error) if retry.may_pass(&error) => {
+                    trouble.if_lasting(format!("the command waits for its lease: {error}"));
+                    retry.pause().await;
+                    continue;
+                }
+                lease => lease?,
+            };
+            retry = retry.after_answer();
+            if self.check.is_some() {
+                return Ok(lease);
+            }
+            let registration = self.register(client, &lease, Error::is_retryable, &mut trouble);
+            match while_renewed(&lease, registration).await {
+                Ok(Ok(())) => return Ok(lease),
+                Ok(Err(error)) if !retry.may_pass(&error) => {
+                    self.end_at_exit(&lease).await;
+                    return Err(error).context("cannot register");
+                }
+                _ => end(&lease).await,
+            }
+            sleep(GAP).await;
         }
     }
 
-    async fn register(&self, client: &Client, lease: &Lease) -> Result<()> {
+    /// Inserts the rows once the check passes. A try that has written nothing keeps the lease, since
+    /// a new one would use up more of a token's allowance.
+    async fn register(
+        &self,
+        client: &Client,
+        lease: &Lease,
+        tries_again: fn(&Error) -> bool,
+        trouble: &mut Trouble,
+    ) -> Result<(), Error> {
         let statement = |sql| Statement::new(sql, [lease.id().into()]);
         let statements = Vec::from_iter(self.register.iter().map(statement));
         // The rows end with their node, so a copy on its peers would save nothing.
         let options = WriteOptions { strict: Some(false), ..WriteOptions::default() };
-        if !statements.is_empty() {
-            let registered = while_renewed(lease, client.execute_with(&statements, &options));
-            registered.await?.context("cannot register")?;
+        let mut retry = Retry::default();
+        while !statements.is_empty() {
+            self.await_check(true).await;
+            match client.within(PATIENCE, client.execute_with(&statements, &options)).await {
+                Ok(_) => break,
+                Err(error) if tries_again(&error) => {
+                    trouble.tell(format!("warning: cannot register yet: {error}"));
+                    retry.pause().await;
+                }
+                Err(error) => return Err(error),
+            }
         }
+        trouble.clear();
         Ok(())
     }
 
     /// Keeps a lease, and its rows. It returns only if the command's own is lost.
     async fn hold(&self, client: &Client, lease: &mut Lease) -> anyhow::Error {
         if self.register.is_empty() {
-            let Err(why) =
-                while_renewed(lease, std::future::pending::<std::convert::Infallible>()).await;
+            let Err(why) = while_renewed(lease, pending::<Infallible>()).await;
             return why;
         }
-        let (mut is_registered, mut last_trouble) = (self.check.is_none(), String::new());
+        let (mut is_registered, mut trouble) = (self.check.is_none(), Trouble::default());
         loop {
             let registration = async {
                 if !std::mem::take(&mut is_registered) {
-                    while_renewed(lease, self.await_check(true)).await?;
-                    self.register(client, lease).await?;
-                    last_trouble.clear();
+                    let wrote_nothing = |error: &Error| !error.may_have_committed();
+                    let registered =
+                        self.register(client, lease, wrote_nothing, &mut trouble).await;
+                    if let Err(error) = registered {
+                        return anyhow!(error).context("cannot register");
+                    }
                 }
-                while_renewed(lease, self.await_check(false)).await
+                self.await_check(false).await;
+                anyhow!("the check has failed")
             };
-            let why = registration.await.err().unwrap_or_else(|| anyhow!("the check has failed"));
-            let trouble =
-                format!("warning: {why:#}. The command goes on, and will be registered again");
-            if trouble != last_trouble {
-                remark(&trouble);
-                last_trouble = trouble;
-            }
-            end(lease, ()).await;
-            loop {
-                sleep(GAP).await;
-                if let Ok(new) = client.lease(self.ttl.into()).await {
-                    break *lease = new;
+            let (Ok(why) | Err(why)) = while_renewed(lease, registration).await;
+            trouble.tell(format!(
+                "warning: {why:#}. The command goes on, and will be registered again"
+            ));
+            end(lease).await;
+            sleep(GAP).await;
+            let mut retry = Retry::at_most(GAP);
+            *lease = loop {
+                match client.lease(self.ttl.into()).await {
+                    Ok(new) => break new,
+                    Err(error) => {
+                        trouble
+                            .if_lasting(format!("warning: cannot take a new lease yet: {error}"));
+                        retry.pause().await;
+                    }
                 }
-            }
+            };
         }
     }
 
@@ -158,74 +212,81 @@ impl Run {
         let Some(check) = &self.check else {
             return if passes {
             } else {
-                std::future::pending().await
+                pending().await
             };
         };
         let mut has_told = false;
         loop {
-            let mut shell = child::command("sh");
-            shell
-                .args(["-c", check])
-                .stdin(Stdio::null())
-                .stdout(Stdio::null())
-                .stderr(Stdio::null());
-            let status =
-                timeout(Duration::from_secs(self.ttl.into()), shell.kill_on_drop(true).status())
-                    .await;
-            if matches!(status, Ok(Ok(status)) if status.success()) == passes {
+            let status = child::shell(check, self.ttl(), Stdio::null).await;
+            if matches!(status, Ok(Some(status)) if status.success()) == passes {
                 return;
             }
             if passes && !std::mem::replace(&mut has_told, true) {
                 let why = match status {
-                    Ok(Ok(status)) if status.code() == Some(127) => {
+                    Ok(Some(status)) if status.code() == Some(127) => {
                         "names a missing program".into()
                     }
-                    Ok(Ok(status)) => format!("ends with {status}"),
-                    Ok(Err(error)) => format!("cannot run: {error}"),
-                    Err(_) => "takes a whole TTL".into(),
+                    Ok(Some(status)) => format!("ends with {status}"),
+                    Ok(None) => "takes a whole TTL".into(),
+                    Err(error) => format!("cannot run: {error:#}"),
                 };
                 remark(format!("not registered yet, since the check {why}"));
             }
             sleep(GAP).await;
         }
     }
+
+    /// Tries for one TTL, since a node that restarts gives each lease its whole time again.
+    async fn end_at_exit(&self, lease: &Lease) {
+        if timeout(self.ttl(), end(lease)).await.is_err() {
+            remark("warning: the lease will end only by its TTL, since its node is away");
+        }
+    }
 }
 
 /// Does `work`, unless the lease is lost first.
 async fn while_renewed<T>(lease: &Lease, work: impl Future<Output = T>) -> Result<T> {
+    let mut trouble = Trouble::default();
+    let tell = |renewal: Result<(), &Error>| match renewal {
+        Ok(()) => trouble.clear(),
+        Err(error) => trouble.if_lasting(format!("warning: cannot renew the lease yet: {error}")),
+    };
     tokio::select! {
         outcome = work => Ok(outcome),
-        lost = lease.keep_alive() => {
+        lost = lease.keep_alive_and(tell) => {
             lost.context("cannot renew the lease")?;
             Err(anyhow!("the lease has ended"))
         }
     }
 }
 
-/// Ends the lease, and passes `outcome` on.
-async fn end<T>(lease: &Lease, outcome: T) -> T {
-    if let Err(error) = lease.end().await {
-        remark(format!("warning: the lease will end only by its TTL: {error}"));
+/// Ends the lease, through any outage of its node.
+async fn end(lease: &Lease) {
+    let (mut retry, mut trouble) = (Retry::at_most(GAP).after_answer(), Trouble::default());
+    while let Err(error) = lease.end().await {
+        if !retry.may_pass(&error) {
+            return remark(format!("warning: the lease will end only by its TTL: {error}"));
+        }
+        trouble.if_lasting(format!("warning: cannot end the lease yet: {error}"));
+        retry.pause().await;
     }
-    outcome
 }
 
-/// Passes signals on until the command exits, or until one comes that asks it to. Gives that one.
-async fn attend(child: &mut Child, signals: &mut mpsc::Receiver<Signal>) -> Result<Option<Signal>> {
+enum Next {
+    Exited(Result<Option<ExitStatus>>),
+    /// This signal has come, which asks the command to exit.
+    Stop(Signal),
+}
+
+/// Passes the other signals on meanwhile.
+async fn attend(command: &mut Supervised, signals: &mut mpsc::Receiver<Signal>) -> Next {
     loop {
         tokio::select! {
-            status = child.wait() => return Ok(status.map(|_| None)?),
+            status = command.wait() => return Next::Exited(status),
             Some(signal) = signals.recv() => match STOPPING.contains(&signal) {
-                true => return Ok(Some(signal)),
-                false => send(child, signal),
+                true => return Next::Stop(signal),
+                false => command.signal(signal),
             },
         }
-    }
-}
-
-/// A command that has been waited for has no id, so no other process can get the signal.
-fn send(child: &Child, signal: Signal) {
-    if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
-        let _ = kill_process(pid, signal);
     }
 }

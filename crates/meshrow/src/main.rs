@@ -29,6 +29,7 @@ mod stranded;
 mod target;
 mod template;
 mod terminal;
+mod trouble;
 mod undo;
 mod variables;
 mod verify;
@@ -165,6 +166,9 @@ fn keep_to_utc() {
 }
 
 fn main() -> ExitCode {
+    if std::env::args_os().next().is_some_and(|name| name == child::guard::NAME) {
+        return child::guard::main();
+    }
     keep_to_utc();
     meshrow_store::configure();
     let mut program = Cli::command();

@@ -1,26 +1,26 @@
 //! `meshrow template`
 
+mod files;
+mod printing;
 mod render;
 mod results;
+mod textless;
 
-use std::fs::{self, Permissions};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use self::files::{Draft, real_path};
 use self::render::Templates;
 use self::results::Results;
-use crate::destination::Destination;
 use crate::target::{Target, is_standard_stream, parse_seconds};
 use crate::{child, terminal};
 
 /// After a failure it tries again this soon, or at the next change.
 const RETRY: Duration = Duration::from_secs(1);
-const NEW_FILES_MODE: u32 = 0o644;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -57,18 +57,6 @@ impl Job {
         let command = parts.next().flatten().map(str::to_owned);
         Ok(Self { input: input.into(), output: output.into(), command })
     }
-}
-
-/// Follows links, so that the file is replaced and not the link.
-fn real_path(path: &Path) -> Result<PathBuf> {
-    let in_folder = || {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().unwrap_or(&path).canonicalize()?;
-        Ok::<_, std::io::Error>(folder.join(path.file_name().unwrap_or_default()))
-    };
-    path.canonicalize()
-        .or_else(|_| in_folder())
-        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -114,15 +102,15 @@ impl Files<'_> {
     /// Replaces no file before all are written, and runs no command before all are replaced.
     async fn update(&mut self, texts: &[String]) -> Result<()> {
         let jobs = &self.args.jobs;
-        let drafts = jobs.iter().zip(texts).map(|(job, text)| draft(&job.output, text));
+        let drafts =
+            jobs.iter().zip(texts).map(|(job, text)| Draft::of(&job.output, text.as_bytes()));
         let drafts = drafts.collect::<Result<Vec<_>>>()?;
         if drafts.iter().all(Option::is_none) && !self.owed.contains(&true) {
             return Ok(());
         }
-        for (draft, owed) in drafts.into_iter().zip(&mut self.owed) {
-            *owed |= draft.is_some();
-            draft.map_or(Ok(()), Destination::finish)?;
-        }
+        let changed = Vec::from_iter(drafts.iter().map(Option::is_some));
+        files::replace_all(drafts.into_iter().flatten())?;
+        self.owed.iter_mut().zip(changed).for_each(|(owed, changed)| *owed |= changed);
         let mut outcome = Ok(());
         let mut pending = Vec::from_iter((0..jobs.len()).filter(|at| self.owed[*at]));
         while let Some(command) = pending.first().map(|at| &jobs[*at].command) {
@@ -142,39 +130,10 @@ impl Files<'_> {
     }
 }
 
-/// The file's successor, with its owner and mode, unless it has that text already.
-fn draft(path: &Path, text: &str) -> Result<Option<Destination>> {
-    let path = real_path(path)?;
-    let old = fs::metadata(&path).ok().filter(fs::Metadata::is_file);
-    if old.is_some() && fs::read(&path).is_ok_and(|it| it == text.as_bytes()) {
-        return Ok(None);
-    }
-    ensure!(
-        old.is_some() || path.symlink_metadata().is_err(),
-        "cannot write {}: it is neither an ordinary file nor a link to one",
-        path.display()
-    );
-    let mut destination = Destination::new(&path, true)?;
-    let mut write = || {
-        destination.writer().write_all(text.as_bytes())?;
-        let Destination::File { draft, .. } = &destination else { return Ok(()) };
-        old.iter().try_for_each(|it| fchown(draft.as_file(), Some(it.uid()), Some(it.gid())))?;
-        draft.as_file().set_permissions(Permissions::from_mode(
-            old.as_ref().map_or(NEW_FILES_MODE, |it| it.mode()),
-        ))
-    };
-    write().with_context(|| {
-        format!("cannot write {} with its present owner and mode", path.display())
-    })?;
-    Ok(Some(destination))
-}
-
 async fn execute(command: &str, limit: Duration) -> Result<()> {
-    let mut shell = child::command("/bin/sh");
-    let status = shell.args(["-c", command]).stdin(Stdio::null()).kill_on_drop(true).status();
-    let status =
-        timeout(limit, status).await.with_context(|| format!("`{command}` took over {limit:?}"))?;
+    let status = child::shell(command, limit, Stdio::inherit).await;
     let status = status.with_context(|| format!("cannot run `{command}`"))?;
+    let status = status.with_context(|| format!("`{command}` took over {limit:?}"))?;
     ensure!(status.success(), "`{command}` failed with {status}");
     Ok(())
 }

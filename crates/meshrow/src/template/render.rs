@@ -1,22 +1,16 @@
 //! Turns templates and results into text.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use meshrow_client::{Params, Statement, Value as Cell};
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::{Enumerator, Object, Rest, ValueKind};
-use minijinja::{
-    AutoEscape, Environment, Error, ErrorKind, Output, State, UndefinedBehavior, Value,
-};
+use minijinja::{Environment, Error, ErrorKind, UndefinedBehavior, Value};
 use parking_lot::Mutex;
 
-use super::Job;
+use super::{Job, printing, textless};
 use crate::target::read_text;
-
-/// The way of escaping for every file whose extension implies none.
-const ONE_LINE: AutoEscape = AutoEscape::Custom(Cow::Borrowed("one line"));
 
 pub struct Templates {
     environment: Environment<'static>,
@@ -49,21 +43,21 @@ impl Templates {
         environment.set_syntax(SyntaxConfig::builder().keep_trailing_newline(true).build()?);
         environment.set_undefined_behavior(UndefinedBehavior::Strict);
         environment.set_debug(false);
-        environment.set_auto_escape_callback(|name| match minijinja::default_auto_escape_callback(
-            name,
-        ) {
-            AutoEscape::None => ONE_LINE,
-            other => other,
-        });
-        environment.set_formatter(print);
+        printing::set_up(&mut environment);
+        textless::set_up(&mut environment);
         let shared = asked.clone();
         environment.add_function("sql", move |sql: &str, params: Rest<Value>| {
-            let params = params.iter().map(cell).collect::<Result<_, _>>()?;
+            let params =
+                params.iter().map(|it| textless::unmasked(it, cell)).collect::<Result<_, _>>()?;
             shared.lock().rows(Statement::with_params(sql, Params::Positional(params)))
         });
         for (job, name) in jobs.iter().zip(&names) {
             let source = read_text(&job.input)?.replace("\r\n", "\n");
-            environment.add_template_owned(name.clone(), source)?;
+            let source = printing::with_real_autoescape(name, &source);
+            environment.add_template_owned(name.clone(), source.clone())?;
+            let for_masks =
+                environment.add_template_owned(masked(name), textless::for_masks(&source));
+            for_masks.or_else(|_| environment.add_template_owned(masked(name), source))?;
         }
         Ok(Self { environment, names, asked })
     }
@@ -72,16 +66,26 @@ impl Templates {
     pub fn render(&self, known: Vec<(Statement, Value)>) -> Attempt {
         *self.asked.lock() = Asked { known, ..Asked::default() };
         let render = |name: &String| self.environment.get_template(name)?.render(());
-        let texts: Result<_, Error> = self.names.iter().map(render).collect();
-        let Asked { used, is_lacking, .. } = std::mem::take(&mut *self.asked.lock());
-        Attempt {
-            used,
-            texts: if is_lacking {
-                Ok(None)
-            } else {
-                texts.map(Some).map_err(|it| self.explain(it))
-            },
-        }
+        let note = |name| render(name).map(|text| (text, textless::take_has_read_one()));
+        let texts: Result<Vec<_>, Error> = self.names.iter().map(note).collect();
+        let used = std::mem::take(&mut self.asked.lock().used);
+        let is_lacking = self.asked.lock().is_lacking;
+        let check = |(name, (text, has_read_one)): (&String, (String, bool))| {
+            if has_read_one {
+                textless::check(&text, || render(&masked(name)))
+                    .with_context(|| format!("in {name}"))?;
+            }
+            Ok(text)
+        };
+        let texts = match texts {
+            _ if is_lacking => Ok(None),
+            Ok(texts) => {
+                self.names.iter().zip(texts).map(check).collect::<anyhow::Result<_>>().map(Some)
+            }
+            Err(error) => Err(self.explain(error)),
+        };
+        *self.asked.lock() = Asked::default();
+        Attempt { used, texts }
     }
 
     /// MiniJinja does not say which value is undefined.
@@ -100,6 +104,11 @@ impl Templates {
     }
 }
 
+/// The name of a template's form [for masks](textless::for_masks).
+fn masked(name: &str) -> String {
+    format!("masked\0{name}")
+}
+
 impl Asked {
     fn rows(&mut self, statement: Statement) -> Result<Value, Error> {
         let rows = self.known.iter().find(|it| it.0 == statement).map(|it| it.1.clone());
@@ -111,31 +120,8 @@ impl Asked {
     }
 }
 
-fn invalid(why: &'static str) -> Error {
+pub fn invalid(why: &'static str) -> Error {
     Error::new(ErrorKind::InvalidOperation, why)
-}
-
-/// A row must not be able to add a line to a configuration, nor to put the word None there.
-fn print(out: &mut Output, state: &mut State, value: &Value) -> Result<(), Error> {
-    if *state.auto_escape() != ONE_LINE {
-        return minijinja::escape_formatter(out, state, value);
-    }
-    if value.is_none() {
-        return Err(invalid("a value to print is NULL: test it with `is none`, or use coalesce()"));
-    }
-    if value.is_integer() {
-        return Ok(write!(out, "{value}")?);
-    }
-    let text = match value.as_str().filter(|_| value.kind() == ValueKind::String) {
-        Some(text) => Cow::Borrowed(text),
-        None => Cow::Owned(value.to_string()),
-    };
-    if !value.is_safe() && text.contains(|it: char| it.is_control() && it != '\t') {
-        return Err(invalid(
-            "a value to print has a line break or another control character: add `| safe` if it may",
-        ));
-    }
-    Ok(out.write_str(&text)?)
 }
 
 fn cell(value: &Value) -> Result<Cell, Error> {
@@ -153,8 +139,13 @@ fn cell(value: &Value) -> Result<Cell, Error> {
 
 /// A result as a template sees it: a list of rows with named columns.
 pub fn rows(columns: Vec<String>, rows: Vec<(u64, Vec<Cell>)>) -> anyhow::Result<Value> {
-    let twice = columns.iter().enumerate().find(|(at, name)| columns[..*at].contains(name));
-    if let Some((_, name)) = twice {
+    // In a subquery, SQLite tells such columns apart by a number.
+    let is_repeat = |(at, name): (usize, &String)| {
+        let numbered = name.rsplit_once(':').filter(|it| it.1.parse::<u32>().is_ok());
+        let name = numbered.map_or(&**name, |it| it.0);
+        columns[..at].iter().any(|it| it.eq_ignore_ascii_case(name)).then(|| name.to_owned())
+    };
+    if let Some(name) = columns.iter().enumerate().find_map(is_repeat) {
         return Err(anyhow!("two columns are called {name}: rename one with AS"));
     }
     let columns: Arc<[Value]> = columns.into_iter().map(Value::from).collect();
@@ -188,7 +179,10 @@ impl Object for Row {
     }
 
     fn get_value_by_str(self: &Arc<Self>, key: &str) -> Option<Value> {
-        self.columns.iter().position(|it| it.as_str() == Some(key)).map(|at| self.cells[at].clone())
+        self.columns
+            .iter()
+            .position(|it| it.as_str() == Some(key))
+            .map(|at| textless::masked(&self.cells[at]))
     }
 
     fn enumerate(self: &Arc<Self>) -> Enumerator {

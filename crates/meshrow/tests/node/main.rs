@@ -11,6 +11,7 @@ mod catch_up;
 mod churn;
 mod clocks;
 mod columns;
+mod commands;
 mod compacting;
 mod confined;
 mod crowds;

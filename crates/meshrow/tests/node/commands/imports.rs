@@ -1,0 +1,106 @@
+//! An import is tried whole before it writes, and takes whatever `dump` or `backup` has written.
+
+use serde_json::json;
+
+use super::Desk;
+use crate::harness::{Http, TestFleet, eventually};
+
+const LINEARIZABLE: &str = "WITH (consistency = 'linearizable')";
+
+fn claim(node: &Http, sql: &str) {
+    eventually("there is a leader", || node.query("level=linearizable", "SELECT 1").status == 200);
+    node.write(sql).ok();
+}
+
+fn current(node: &Http, sql: &str) -> serde_json::Value {
+    node.query("level=linearizable", sql).rows()
+}
+
+#[test]
+fn a_backup_is_read_without_the_wal_of_an_earlier_file_and_removes_that() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    node.write("INSERT INTO items VALUES (1, 'old')").ok();
+    desk.run(&["backup", "a 100%?.db"]).unwrap();
+    let tool = rusqlite::Connection::open(desk.path("a 100%?.db")).unwrap();
+    tool.execute_batch("PRAGMA journal_mode = WAL; UPDATE items SET value = 'edited'").unwrap();
+    let wal = std::fs::read(desk.path("a 100%?.db-wal")).unwrap();
+    drop(tool);
+
+    node.write("UPDATE items SET value = 'new'").ok();
+    desk.put("a 100%?.db-wal", &wal);
+    desk.run(&["backup", "a 100%?.db", "--overwrite"]).unwrap();
+    let was_removed = !desk.path("a 100%?.db-wal").exists();
+    desk.put("a 100%?.db-wal", &wal);
+    node.write("DELETE FROM items").ok();
+    desk.run(&["import", "a 100%?.db"]).unwrap();
+    assert_eq!((node.rows("SELECT value FROM items"), was_removed), (json!([["new"]]), true));
+}
+
+#[test]
+fn nothing_is_written_to_a_linearizable_table_that_would_refuse_a_later_row() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    node.migrate(&format!("CREATE TABLE t (k INT PRIMARY KEY, ip TEXT UNIQUE) {LINEARIZABLE}"))
+        .ok();
+    claim(&node, "INSERT INTO t VALUES (0, 'moves'), (9000, 'taken')");
+    let rows = String::from_iter((0..2000).map(|it| format!("{it},ip{it}\n")));
+    for (last, words) in [("ip7", "UNIQUE"), ("taken", "UNIQUE"), (&"x".repeat(1 << 20), "Shorten")]
+    {
+        desk.put("t.csv", format!("k,ip\n{rows}2000,{last}\n"));
+        let error = desk.run(&["import", "t.csv", "--replace"]).unwrap_err();
+        assert!(error.contains(words), "{error}");
+        assert_eq!(current(&node, "SELECT count(*) FROM t"), json!([[2]]));
+    }
+    desk.put("t.csv", format!("k,ip\n{rows}2000,moves\n"));
+    desk.run(&["import", "t.csv", "--replace"]).unwrap();
+    assert_eq!(current(&node, "SELECT count(*) FROM t"), json!([[2002]]));
+}
+
+#[test]
+fn a_fleets_own_file_imports_with_rows_past_the_limit_of_a_write_and_a_view_of_the_locks() {
+    let source = TestFleet::up(1, 1);
+    let (node, desk) = (source.n(0), Desk::at(&source.n(0)));
+    let columns = "k TEXT PRIMARY KEY, a TEXT, b TEXT NOT NULL, c BLOB NOT NULL, u INT UNIQUE";
+    node.migrate(&format!("CREATE TABLE t ({columns}) {LINEARIZABLE}")).ok();
+    claim(
+        &node,
+        "INSERT INTO t VALUES ('a', '', '', x'', 1), ('b', '', '', x'', 2), ('c', '', '', x'', 3)",
+    );
+    for change in
+        ["a = hex(randomblob(300000))", "b = hex(randomblob(400000))", "c = randomblob(1000000)"]
+    {
+        claim(&node, &format!("UPDATE t SET {change} WHERE k = 'b'"));
+    }
+    desk.run(&["lock", "job", "--", "true"]).unwrap();
+    node.migrate("CREATE VIEW held AS SELECT name FROM meshrow_locks").ok();
+    let all = "SELECT k, a, b, hex(c), u FROM t ORDER BY k";
+    for save in ["dump", "backup"] {
+        let target = TestFleet::up(1, 1);
+        desk.run(&[save, save]).unwrap();
+        for flags in [&[][..], &["--replace"]] {
+            desk.run(&[&["import", save, "--url", &target.n(0).url], flags].concat()).unwrap();
+            assert!(current(&target.n(0), all) == current(&node, all));
+        }
+        assert_eq!(target.n(0).rows("SELECT * FROM held"), json!([]));
+        desk.run(&["lock", "job", "--url", &target.n(0).url, "--", "true"]).unwrap();
+    }
+}
+
+#[test]
+fn an_empty_field_between_tabs_is_not_guessed_to_be_null() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    node.migrate("CREATE TABLE t (k INT PRIMARY KEY, v TEXT, n INT)").ok();
+    let import = |flags: &[&str]| {
+        let outcome = desk.run(&[&["import", "t.tsv", "--replace"], flags].concat());
+        outcome.map(|()| node.rows("SELECT v FROM t"))
+    };
+    desk.put("t.tsv", "k\tv\tn\n1\t\t5\n");
+    assert!(import(&[]).unwrap_err().contains("--written-by"));
+    assert_eq!(import(&["--written-by=other"]).unwrap(), json!([[null]]));
+    assert_eq!(import(&["--written-by=copy"]).unwrap(), json!([[""]]));
+    // `COPY` would not leave a number empty.
+    desk.put("t.tsv", "k\tv\tn\n1\t\t\n");
+    assert_eq!(import(&[]).unwrap(), json!([[null]]));
+}

@@ -1,0 +1,220 @@
+//! A template's file has the rows' exact bytes, or is not written.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use rustix::fs::{XattrFlags, getxattr, setxattr};
+
+use super::Desk;
+use crate::harness::{StopOnDrop, TestFleet, eventually};
+
+/// The file that `body` gives, with `it` as a row whose column `v` has the SQL `value`.
+fn render(desk: &Desk, file: &str, value: &str, body: &str) -> Result<String, String> {
+    desk.put("in", format!("{{% set it = sql(\"SELECT {value} AS v\")[0] %}}{body}"));
+    desk.put(file, "old");
+    let outcome = desk.run(&["template", "--once", &format!("in:{file}")]);
+    assert!(outcome.is_ok() || desk.read(file) == "old");
+    outcome.map(|()| desk.read(file))
+}
+
+#[test]
+fn a_cell_that_has_no_text_is_never_printed_as_some_other() {
+    let fleet = TestFleet::up(1, 1);
+    let desk = Desk::at(&fleet.n(0));
+    let ways = [
+        "it.v",
+        "it.v | safe",
+        "it.v | upper",
+        "'a' ~ it.v",
+        "[it.v, 1] | join(',')",
+        "it.v | string | e",
+        "(it.v != none) ~ it.v",
+    ];
+    for (value, words) in
+        [("NULL", "NULL"), ("x'41ff'", "UTF-8"), ("CAST(x'41ff' AS TEXT)", "UTF-8")]
+    {
+        for (way, file) in ways.iter().flat_map(|way| [(way, "out"), (way, "out.html")]) {
+            let error =
+                render(&desk, file, value, &format!("a\n{{{{ {way} }}}}\n")).expect_err(way);
+            assert!(error.contains(words), "{value} as {way}: {error}");
+        }
+    }
+    for (file, value, body, text) in [
+        ("out", "NULL", "{{ 'None' if it.v is none else it.v ~ '' }}", "None"),
+        ("out", "NULL", "{{ 'None' if it.v == none else it.v ~ '' }}", "None"),
+        ("out", "NULL", "{{ it.v | default('a', true) ~ (it.v or 'b') }}", "ab"),
+        (
+            "out",
+            "NULL",
+            "{{ 'a' if it.v | lower == 'b' else 'c' }} {{ it | tojson }}",
+            r#"c {"v": null}"#,
+        ),
+        ("out", "NULL", "{{ sql('SELECT ? IS NULL AS n', it.v)[0].n }}", "1"),
+        ("out.json", "NULL", "{{ [it.v, it] }} {{ it.v }}", r#"[null,{"v":null}] null"#),
+        ("out", "x'41ff'", "{{ it.v | length }}", "2"),
+        ("out", "x'c3a9'", "{{ it.v }}{{ it.v | safe }}", "éé"),
+        ("out", "char(65533)", "{{ it.v }}", "\u{fffd}"),
+    ] {
+        assert_eq!(render(&desk, file, value, body).expect(body), text);
+    }
+}
+
+#[test]
+fn text_stays_text_in_each_kind_of_file() {
+    let fleet = TestFleet::up(1, 1);
+    let desk = Desk::at(&fleet.n(0));
+    let (odd, escaped) =
+        ("char(127, 133, 146, 8232, 65535)", r#""\u007f\u0085\u0092\u2028\uffff""#);
+    for (file, value, body, text) in [
+        ("out.yaml", odd, "{{ it.v }}", escaped),
+        ("out.yml", odd, "{{ it.v | tojson }}", escaped),
+        ("OUT.XML", "'<' || char(13)", "{{ it.v }}", "&lt;&#13;"),
+        (
+            "503.http",
+            "'<b>&'",
+            "{{ it.v | escape }}{{ it.v | e | e }}",
+            "&lt;b&gt;&amp;&lt;b&gt;&amp;",
+        ),
+        (
+            "503.http",
+            "'<'",
+            "{%- autoescape true %}{{ it.v }}{% endautoescape %}{{ it.v }}",
+            "&lt;<",
+        ),
+        ("out.html", "'<'", "{{ it.v | e }}", "&lt;"),
+    ] {
+        assert_eq!(render(&desk, file, value, body).expect(body), text);
+    }
+    for (file, value, body) in [
+        ("out.xml", "char(1)", "{{ it.v }}"),
+        ("out", "char(10)", "{{ it.v | e }}"),
+        ("out.json", "9e999", "{{ it.v }}"),
+    ] {
+        render(&desk, file, value, body).expect_err(value);
+    }
+}
+
+#[test]
+fn filters_tell_keys_apart_by_case_unless_they_are_told_not_to() {
+    let fleet = TestFleet::up(1, 1);
+    let desk = Desk::at(&fleet.n(0));
+    let rows = "sql(\"VALUES ('aB'), ('Ab')\")";
+    for (filters, text) in [
+        ("groupby('column1') | length", "2"),
+        ("groupby('column1', case_sensitive=false) | length", "1"),
+        ("unique(attribute='column1') | list | length", "2"),
+        ("map(attribute='column1') | sort | join", "AbaB"),
+        ("map(attribute='column1') | min", "Ab"),
+    ] {
+        assert_eq!(
+            render(&desk, "out", "1", &format!("{{{{ {rows} | {filters} }}}}")).unwrap(),
+            text
+        );
+    }
+}
+
+#[test]
+fn a_file_follows_a_change_of_order_alone() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    node.migrate("CREATE VIEW ranked AS SELECT id FROM items ORDER BY value").ok();
+    node.write("INSERT INTO items VALUES (1, 1), (2, 2)").ok();
+    for query in ["SELECT id FROM items ORDER BY value; -- by rank", "SELECT * FROM ranked"] {
+        desk.put("in", format!("{{{{ sql('{query}') | join(attribute='id') }}}}"));
+        let _template = desk.start(&["template", "in:out"]);
+        for text in ["21", "12", "21", "12"] {
+            node.write("UPDATE items SET value = 3 - value").ok();
+            desk.await_words("out", text);
+        }
+    }
+}
+
+#[test]
+fn a_parameter_that_never_stands_still_is_an_error() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    desk.put(
+        "in",
+        "{{ sql('SELECT ? AS v', sql('SELECT random() AS r, count(*) FROM items')[0].r)[0].v }}",
+    );
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let _stop = StopOnDrop(&is_over);
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                node.write("REPLACE INTO items VALUES (1, random())").ok();
+            }
+        });
+        let error = desk.run(&["template", "--once", "in:out"]).unwrap_err();
+        assert!(error.contains("keep changing"), "{error}");
+    });
+}
+
+#[test]
+fn a_reload_that_takes_too_long_is_gone_before_the_next_and_one_that_ends_may_leave_a_daemon() {
+    let fleet = TestFleet::up(1, 1);
+    let desk = Desk::at(&fleet.n(0));
+    desk.put("in", "text");
+    let slow = "in:out:flock held setsid sleep 100; true";
+    let error = desk.run(&["template", "--once", "--command-timeout=5", slow]).unwrap_err();
+    assert!(error.contains("took over") && !desk.is_locked("held"), "{error}");
+    let daemon =
+        "in:out:exec 9> held; flock 9; timeout 100 sh -c 'until [ -e end ]; do sleep 0.1; done' &";
+    desk.run(&["template", "--once", daemon]).unwrap();
+    assert!(desk.is_locked("held"));
+    desk.put("end", "");
+    eventually("the daemon ends", || !desk.is_locked("held"));
+}
+
+#[test]
+fn a_file_keeps_its_access_list_and_gets_none_from_its_folder() {
+    let fleet = TestFleet::up(1, 1);
+    let desk = Desk::at(&fleet.n(0));
+    // The owner may write, and one more user may read. Each entry is a tag, rights and an id.
+    let entries = [
+        (1, 6, u32::MAX),
+        (2, 4, rustix::process::getuid().as_raw()),
+        (4, 0, u32::MAX),
+        (16, 4, u32::MAX),
+        (32, 0, u32::MAX),
+    ];
+    let words =
+        entries.into_iter().flat_map(|(tag, rights, id): (u32, u32, u32)| [tag | rights << 16, id]);
+    let list = Vec::from_iter([2].into_iter().chain(words).flat_map(u32::to_le_bytes));
+    ["in", "listed", "plain"].into_iter().for_each(|name| desk.put(name, name));
+    setxattr(desk.path("listed"), "system.posix_acl_access", &list, XattrFlags::empty()).unwrap();
+    let list_of = |name| {
+        let mut found = [0; 100];
+        getxattr(desk.path(name), "system.posix_acl_access", &mut found)
+            .ok()
+            .map(|it| found[..it].to_vec())
+    };
+    desk.run(&["template", "--once", "in:listed"]).unwrap();
+    setxattr(desk.path(""), "system.posix_acl_default", &list, XattrFlags::empty()).unwrap();
+    desk.run(&["template", "--once", "in:plain"]).unwrap();
+    assert_eq!(["listed", "plain"].map(list_of), [Some(list), None]);
+    assert_eq!(["listed", "plain"].map(|it| desk.read(it)), ["in"; 2]);
+}
+
+#[test]
+fn no_file_changes_if_one_is_a_mount_of_its_own() {
+    let fleet = TestFleet::up(1, 1);
+    let desk = Desk::at(&fleet.n(0));
+    ["in", "key", "cert"].into_iter().for_each(|name| desk.put(name, name));
+    let mounted = ["unshare", "-rm", "sh", "-c", "mount --bind cert cert && exec \"$@\"", "-"];
+    let status =
+        desk.command(&mounted, &["template", "--once", "in:key", "in:cert"]).status().unwrap();
+    assert!(!status.success() && desk.read("log").contains("cannot write"));
+    assert_eq!(["key", "cert"].map(|it| desk.read(it)), ["key", "cert"]);
+}
+
+#[test]
+fn a_node_that_is_frozen_before_a_rendering_is_reported_and_a_slow_answer_is_still_taken() {
+    let fleet = TestFleet::up(1, 1);
+    let desk = Desk::at(&fleet.n(0));
+    desk.put("in", "{{ sql('SELECT * FROM items') | length }}");
+    fleet.pause("n0").unwrap();
+    let mut template = desk.start(&["template", "--once", "in:out"]);
+    desk.await_words("log", "nothing came");
+    fleet.resume("n0").unwrap();
+    assert_eq!((template.status(), &*desk.read("out")), (0, "0"));
+}

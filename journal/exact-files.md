@@ -1,0 +1,33 @@
+# Files with the rows' exact bytes
+
+Independent tests, run by models, showed that `meshrow template` could write a file that did not match the rows, and report success. Two of the fixes had a choice to make. The other options were weighed by reading, and not built.
+
+## Cells that have no text
+
+MiniJinja spells NULL as `None`, and bytes that are not UTF-8 with U+FFFD. It does so inside filters and `~`, where the formatter cannot see it.
+
+| Option | Why not |
+|---|---|
+| Wrap every filter | `~` has no hook |
+| Give out an object that fails when it is spelt | `== none` would become false, with no error |
+| Refuse output with `None` or U+FFFD in it | Real text has those too, and `upper` hides the first |
+| **Render with real values, and then with masks** | Chosen |
+
+The file always comes from real values. If the template has read such a cell, it runs again with masks that are spelt the same. If one was spelt, it runs a third time with another spelling. A line that differs between those two, and is in the real text, is an error. So a use that prints nothing passes, such as `it.note | lower == "a"`.
+
+A mask equals no constant, so at first `== none` took another branch with masks. That hid a NULL on the same line, or refused a template that printed the word itself. The masked runs now use a copy of the template that says `is none`. A rarer comparison, such as `in [none]`, can still hide a NULL that its own line spells.
+
+It costs up to two more renderings.
+
+## A change of order alone
+
+A subscription tells of cells that change, and a sort key need not be selected.
+
+| Option | Why not |
+|---|---|
+| Render at each boundary | They come every 5 s, with or without a change |
+| Follow the change feed | It needs the query's tables, through its views |
+| Select the sort keys too | That changes `DISTINCT`, and misses a view's own order |
+| **Add each row's place as a column** | Chosen |
+
+The price is that no query of a template is incremental. The node runs it again after each change of its tables, where before it did so only when the result had changed.

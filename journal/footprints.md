@@ -26,3 +26,24 @@ SQLite has no locking clause, so the translator says which items of `FROM` one t
 A block that only locks does not go to the leader. It waits for every acknowledged claim and checks on its own node, which gives the same verdict and needs no right to write.
 
 Several statements that come together without `BEGIN` used to wait if they were rehearsed, and not if they went straight to the writer. Now neither waits, as the manual says.
+
+## Cost
+
+These are the best of 40 runs of 50 statements, in the optimised test profile on a busy machine. A schema with no linearizable table pays none of it.
+
+| Statement | Time to find its route |
+|---|---|
+| A one-row write that names no such table | 0.3 µs |
+| A write to one, with a text that was seen before | 0.2 µs |
+| The same with a new text | 25 µs |
+
+The CPU time of whole requests varied twofold between runs of one build on that machine, and so showed nothing.
+
+The aim was less code, and it was missed. These are the lines of the functions concerned, without comments:
+
+| | Before | After |
+|---|---|---|
+| The rules that choose a route | 101 | 79 |
+| The [write path](one-write-path.md), from request to reply | 217 | 249 |
+| Withdrawing a request, and charging one that was dropped | 0 | 30 |
+| Asking SQLite and the translator for the tables | 0 | 78 |

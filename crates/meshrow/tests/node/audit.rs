@@ -3,6 +3,7 @@
 mod choosing;
 mod leading;
 mod refusing;
+mod unsettled;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};

@@ -100,6 +100,18 @@ fn an_evicted_directory_its_copy_and_an_empty_one_are_shut_out_under_load() {
 }
 
 #[test]
+fn an_evicted_node_that_has_been_told_answers_nothing_after_a_restart_with_no_peer_in_reach() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.partition("n2").unwrap();
+    member(&fleet.n(0), &["evict", "n2"]);
+    fleet.heal().unwrap();
+    await_refusal(&fleet.n(2), "evicted");
+    fleet.kill("n0,n1,n2").unwrap();
+    fleet.run(Verb::Start { names: "n2".into(), wait: Duration::ZERO }).unwrap();
+    await_refusal(&fleet.n(2), "evicted");
+}
+
+#[test]
 fn a_ticket_admits_nodes_until_the_next_eviction_and_no_member_keeps_it() {
     let fleet = TestFleet::up(4, 1);
     let first = fleet.n(0);

@@ -1,5 +1,6 @@
 //! Runs the protocol engine: feeds it frames, the disk's news and the time, and does what it asks.
 
+mod exclusion;
 mod hops;
 mod link;
 mod mail;
@@ -22,6 +23,7 @@ use meshrow_net::shaping::FineTimer;
 use meshrow_net::{Events, MAX_FRAME, Refusal, Transport};
 use meshrow_store::refused;
 
+use self::exclusion::Exclusion;
 pub(crate) use self::link::{Input, Link};
 use self::mail::Mailbox;
 pub(crate) use self::running::Running;
@@ -197,12 +199,9 @@ impl Host {
         if let (meshrow_net::Event::Unreachable(_), Some(running)) = (&event, &mut self.running) {
             // Such a peer sends no frame that could tell the engine.
             match self.transport.take_verdict() {
-                Some((_, Refusal::Evicted)) => {
-                    self.node.change_gate(Gate::evicted);
-                    running.handle(Event::LeftOut);
-                }
+                Some((_, Refusal::Evicted)) => self.exclude(Exclusion::Evicted),
                 Some((_, Refusal::Retired(member))) if member == running.member.0 => {
-                    running.handle(Event::LeftOut);
+                    self.exclude(Exclusion::Retired);
                 }
                 Some((peer, refusal @ (Refusal::Outdated | Refusal::LeftBehind))) => {
                     self.node.note_estranged(peer, &refusal.explain("it", "this node"));
@@ -322,7 +321,21 @@ impl Host {
         let mut running = Running::new(engine, member, origin, run, (self.clock.clone(), saved));
         running.tell_the_time(self.clock.steady());
         self.running.insert(running).is_first_run = new_member;
+        if let Some(exclusion) = Exclusion::read(&self.node.config().dir, member) {
+            self.exclude(exclusion);
+        }
         self.perform_all();
+    }
+
+    fn exclude(&mut self, exclusion: Exclusion) {
+        let Some(running) = &mut self.running else { return };
+        if let Err(error) = exclusion.save(&self.node.config().dir, running.member) {
+            tracing::warn!(%error, "cannot note that the fleet has left this member out");
+        }
+        if exclusion == Exclusion::Evicted {
+            self.node.change_gate(Gate::evicted);
+        }
+        running.handle(Event::LeftOut);
     }
 
     fn feed(&mut self, event: Event) {

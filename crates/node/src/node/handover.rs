@@ -8,6 +8,7 @@ use meshrow_api::words::count;
 use meshrow_core::consensus::Refusal;
 use meshrow_core::engine::HandedOver;
 use meshrow_core::fleet_state::FleetState;
+use meshrow_store::refused;
 use tokio::time::timeout;
 
 use super::Node;
@@ -35,8 +36,8 @@ impl StoppedLast {
 impl fmt::Display for StoppedLast {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(
-            "stopped after its peers. They had all that this node holds, but too few still answer to \
-             show that their directories exist: keep this one",
+            "stopped. Peers had all that this node holds, but they have stopped too, and are too few to \
+             show that this directory can go: keep it",
         )
     }
 }
@@ -98,7 +99,10 @@ impl Node {
         let stats = self.0.disk.stats();
         let stranded = count(stats.stranded, "stranded transaction");
         let stranded = format!("it keeps {stranded}, for `meshrow stranded` to replay or discard");
-        (stats.stranded > 0).then_some(stranded).or(stats.unsalvaged)
+        let disputed = "it refuses a table whose rows differ between nodes, and its own may be the right \
+             ones; settle that with `meshrow choose`";
+        let disputed = refused::is_any().then(|| disputed.into());
+        (stats.stranded > 0).then_some(stranded).or(stats.unsalvaged).or(disputed)
     }
 
     /// After this, no client is told of a write that the engine has not heard of.

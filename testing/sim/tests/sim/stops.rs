@@ -2,6 +2,8 @@
 
 use meshrow_core::control::Seal;
 use meshrow_core::ids::{MILLI, Micros, SECOND};
+use meshrow_core::overlay;
+use meshrow_core::wire::Message;
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::Upsert;
 use meshrow_sim::world::{Mode, Restore, Settings, World};
@@ -118,6 +120,63 @@ fn a_write_from_before_a_cut_was_noticed_does_not_count_as_made_in_touch() {
 #[test]
 fn seven_nodes_that_stop_before_they_notice_a_cut_do_not_vouch_for_each_other() {
     [200 * MILLI, SECOND, 2 * SECOND, 4 * SECOND].into_iter().for_each(stop_after_a_cut);
+}
+
+fn carries_writes(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Overlay(overlay::Message::Push(_)) | Message::Pulled(_) | Message::Swapped(_)
+    )
+}
+
+#[test]
+fn nodes_that_stop_together_do_not_vouch_for_a_write_that_most_voters_lack() {
+    // The second lot are most of the members. The first are in touch, but get no write across.
+    for (size, together, is_cut) in [(16, 7, false), (9, 5, true)] {
+        play(size, |world| {
+            world.run(10 * SECOND)?;
+            let mut hosts = Vec::from_iter(world.hosts());
+            hosts.sort_by_key(|it| {
+                world.disk(0).fleet_state.voters().contains(&world.disk(*it).member)
+            });
+            hosts.truncate(together);
+            let cut = world.isolate(&hosts);
+            world.commit(hosts[0], Upsert(1, 7))?;
+            world.until("shared", |world| world.holders(7).len() == together)?;
+            if !is_cut {
+                world.loses = Some(carries_writes);
+                world.settings.transfer = 120 * SECOND;
+                world.network.heal(cut);
+            }
+            world.run(25 * SECOND)?;
+            assert_eq!(stop(world, &hosts)?, []);
+            assert_eq!(world.holders(7).len(), together);
+            (world.loses, world.settings.transfer) = (None, SECOND);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_peer_that_is_emptied_after_it_has_confirmed_is_no_longer_a_copy() {
+    play(3, |world| {
+        // So the first waits a while for a spare copy.
+        world.isolate(&[2]);
+        world.commit(0, Upsert(1, 7))?;
+        world.settings.transfer = 60 * SECOND;
+        let mut wipe_at = Some(world.now() + 500 * MILLI);
+        let spared = world.stop(&[(0, 0), (2, SECOND)], |world, _| {
+            if wipe_at.take_if(|at| world.now() >= *at).is_some() {
+                assert!(world.holders(7).contains(&1));
+                world.wipe(1);
+                world.boot(1);
+            }
+        })?;
+        let spared = Vec::from_iter(spared.into_iter().filter(|host| *host == 0));
+        assert!(spared.is_empty() || world.holders(7).len() > 1, "only it has the row");
+        world.settings.transfer = SECOND;
+        Ok(())
+    });
 }
 
 #[test]

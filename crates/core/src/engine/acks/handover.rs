@@ -4,10 +4,10 @@
 //! must prove the same when it stops.
 //!
 //! A peer that is also stopping may be relying on this node, so it sends only its summary. Copies
-//! on such peers count only if most members have one. Otherwise a few nodes that are cut off could
-//! vouch for each other. A large fleet cannot hear from most members in time. There, six copies are
-//! enough for two kinds of row: those that most voters hold, and those since whose arrival most
-//! voters have stayed reachable.
+//! on such peers make it safe only if most voters are among them, since the fault model keeps most
+//! voters' disks. Otherwise nodes that are stopped together could vouch for each other, and all be
+//! deleted. With fewer voters, its rows count as merely shared: if most members have them, or six
+//! do and most voters have stayed reachable since they arrived.
 //!
 //! Only peers that answer during the stop count. Any other peer's directory may have been deleted.
 
@@ -49,7 +49,7 @@ const OUTSIDERS: usize = 1024;
 pub struct HandedOver {
     /// Deleting its directory would lose nothing.
     pub is_safe: bool,
-    /// It would be safe, provided that the peers which have stopped still have their directories.
+    /// Enough peers have had its rows, though they may all have stopped, and been deleted.
     pub was_shared: bool,
     /// There is nothing more to wait for.
     pub is_over: bool,
@@ -104,6 +104,15 @@ struct Owed {
     position: Position,
     /// Whether some rows may have arrived while this node was cut off from the voters.
     may_be_apart: bool,
+}
+
+/// What peers hold of all that is owed.
+struct Copies {
+    /// The addresses that hold the least replicated part of it.
+    places: BTreeSet<Address>,
+    are_many: bool,
+    /// They are enough even if no running peer has confirmed.
+    are_proof: bool,
 }
 
 /// Whether a seal shows that enough members hold all the rows and the schema that a fleet state
@@ -180,12 +189,23 @@ impl Handover {
         }
     }
 
+    /// A peer's word that it holds what is owed counts only while its directory is known to be intact.
+    fn doubt_takers(&mut self, is_doubted: impl Fn(MemberId) -> bool) {
+        if let Some(stop) = &mut self.stop {
+            stop.takers.retain(|id| !is_doubted(*id));
+        }
+    }
+
     /// Notes a frame from a node that is not a started member. It could be any peer, wiped and
     /// restarted at another address. So no peer counts as a copy until it has been heard again.
     pub fn on_outsider(&mut self, sender: (Address, MemberId), fleet_state: &FleetState) {
         if self.outsiders.insert(sender) {
             self.intact.clear();
+            self.doubt_takers(|_| true);
         }
+        self.doubt_takers(|id| {
+            fleet_state.member(id).is_none_or(|it| it.member_info.address == sender.0)
+        });
         if self.outsiders.len() > OUTSIDERS {
             self.outsiders.clear();
         }
@@ -204,6 +224,8 @@ impl Handover {
         } else {
             self.forget(from, fleet_state);
             self.outsiders.remove(&(from, member));
+            // It has started again, perhaps from an image.
+            self.doubt_takers(|id| id == member && summary.standing == Standing::Starting);
             if may_lack_sealed(member, summary, fleet_state) {
                 self.intact.remove(&member);
             } else {
@@ -365,11 +387,12 @@ impl Handover {
     fn voters_to_ask(&self, node: &Node, stop: &Stop) -> BTreeSet<Address> {
         let fleet_state = &node.durable;
         let mut voters = fleet_state.voters().to_vec();
-        let is_large = fleet_state.members().count() / 2 > MANY_COPIES;
-        voters.retain(|id| is_large && *id != node.member && stop.takers.is_empty());
+        voters.retain(|id| *id != node.member && stop.takers.is_empty());
         if let Some(owed) = &stop.owed {
             let holders = Vec::from_iter(self.holders(owed, fleet_state));
-            voters.retain(|id| owed.may_be_apart && !holders.iter().all(|it| it.contains(id)));
+            voters.retain(|id| {
+                !stop.present.contains(id) || !holders.iter().all(|it| it.contains(id))
+            });
         }
         voters
             .into_iter()
@@ -392,11 +415,12 @@ impl Handover {
     /// Says whether the node has got all that it can from its peers.
     fn review_handover(&self, node: &Node, now: Micros, stop: &mut Stop) -> bool {
         let Some(owed) = &stop.owed else { return false };
-        let (places, is_spread) = self.copies(node, stop, owed, |id| stop.present.contains(&id));
-        let (_, was_shared) = self.copies(node, stop, owed, |_| true);
+        let Copies { places, are_proof, .. } =
+            self.copies(node, stop, owed, |id| stop.present.contains(&id));
+        let was_shared = self.copies(node, stop, owed, |_| true).are_many;
         // Those who have left meanwhile were told that their directories can go.
         let is_last = stop.had_peers && node.durable.members().nth(1).is_none();
-        stop.progress.is_safe = !is_last && (is_spread || has_taker(node, stop));
+        stop.progress.is_safe = !is_last && (are_proof || has_taker(node, stop));
         stop.progress.was_shared = was_shared;
         let has_prospects = node.circle.iter().any(|(peer, _)| !places.contains(peer));
         if has_prospects {
@@ -409,16 +433,14 @@ impl Handover {
         }
     }
 
-    /// Returns the addresses that hold the least replicated part of what is owed, and whether those
-    /// are enough even if no running peer has confirmed. It uses a member's summary only if
-    /// `counts` allows.
+    /// It uses a member's summary only if `counts` allows.
     fn copies(
         &self,
         node: &Node,
         stop: &Stop,
         owed: &Owed,
         counts: impl Fn(MemberId) -> bool,
-    ) -> (BTreeSet<Address>, bool) {
+    ) -> Copies {
         let fleet_state = &node.durable;
         let others: BTreeMap<_, _> =
             fleet_state.members().filter(|it| it.0 != node.member).collect();
@@ -436,15 +458,17 @@ impl Handover {
             let holding = voters.iter().filter(|id| **id == node.member || holders.contains(id));
             holding.count() >= majority(voters.len())
         };
+        let are_on_voters = holders.iter().all(has_most_voters);
         let most_needed = match () {
             () if has_taker(node, stop) => 0,
-            () if !owed.may_be_apart || holders.iter().all(has_most_voters) => MANY_COPIES,
+            () if !owed.may_be_apart || are_on_voters => MANY_COPIES,
             () => usize::MAX,
         };
         let needed = others.len().div_ceil(2).min(most_needed).max(STRICT_COPIES.min(others.len()));
         let is_intact = |id| id == node.member || self.intact.contains(&id) && counts(id);
-        let is_spread = places.len() >= needed || owes_nothing(fleet_state, is_intact);
-        (places, is_spread)
+        let (is_spread, is_sealed) = (places.len() >= needed, owes_nothing(fleet_state, is_intact));
+        let are_proof = is_spread && are_on_voters || is_sealed;
+        Copies { places, are_many: is_spread || is_sealed, are_proof }
     }
 
     /// Takes a stopping peer's question, if this node is stopping too.

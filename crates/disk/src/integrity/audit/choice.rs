@@ -94,7 +94,7 @@ impl Audit<'_> {
         )))
     }
 
-    /// Gives the range's end once a look at all of it has proven no difference.
+    /// Gives the range's end once a look at all of it has proven each row equal.
     fn take_range(
         &mut self,
         (from, subject): (Address, Subject),
@@ -128,6 +128,25 @@ impl Audit<'_> {
             *taken += self.run.ask(ReplaceRows(subject, rows, file))??;
         }
         Ok(is_clean.then_some(until))
+    }
+
+    /// Looks at these rows until some prove wrong, or each has proved equal. A node that took "not yet
+    /// comparable" for equal would keep its wrong row, and then give it to others.
+    fn contradictions(
+        &mut self,
+        from: Address,
+        subject: Subject,
+        mut keys: Vec<Key>,
+    ) -> Result<Option<Vec<Key>>, Error> {
+        let began = Instant::now();
+        while self.is_active() && began.elapsed() < PATIENCE {
+            let Some(comparison) = self.compare(from, subject, keys)? else { break };
+            if comparison.unsettled.is_empty() || !comparison.contradictions.is_empty() {
+                return Ok(Some(comparison.contradictions));
+            }
+            keys = comparison.unsettled;
+        }
+        Ok(None)
     }
 }
 

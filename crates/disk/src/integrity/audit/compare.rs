@@ -23,6 +23,14 @@ const WAITS: usize = 10;
 /// What this node has under some keys, and what each of some peers has there.
 pub type Heard = (Vec<Shown>, Vec<Vec<Shown>>);
 
+/// What some looks have shown of rows that were not a peer's. The others have proved equal.
+pub struct Comparison {
+    /// They differ, though the same changes made them.
+    pub contradictions: Vec<Key>,
+    /// They differed at each look, but other changes had made them.
+    pub unsettled: Vec<Key>,
+}
+
 impl Audit<'_> {
     /// The end of the next range, and the keys in it whose rows are not the peer's, for whatever
     /// reason. Gives `None` if the peer did not answer or has another schema, or if this node is behind.
@@ -66,14 +74,14 @@ impl Audit<'_> {
         Ok(Some((until, keys.into_iter().collect())))
     }
 
-    /// The rows that differ though the same changes made them. Most differ only because changes are on their
-    /// way, and those bring the rows themselves. Gives `None` if they cannot be compared now.
-    pub(super) fn contradictions(
+    /// Most of these rows differ only because changes are on their way, and those bring the rows
+    /// themselves. Gives `None` if they cannot be compared now.
+    pub(super) fn compare(
         &mut self,
         peer: Address,
         subject: Subject,
         mut keys: Vec<Key>,
-    ) -> Result<Option<Vec<Key>>, Error> {
+    ) -> Result<Option<Comparison>, Error> {
         let (mut found, mut busy, mut is_fair) = (Vec::new(), Vec::new(), true);
         let mut first = BTreeMap::<Key, History>::new();
         for look in 0..LOOKS {
@@ -104,10 +112,14 @@ impl Audit<'_> {
         // These may never be the same on both nodes at once, so it takes their values to compare them.
         if is_fair && !busy.is_empty() {
             let Some((own, answers)) = self.hear(peer, subject, &busy)? else { return Ok(None) };
-            let rows = busy.into_iter().zip(answers[0].iter().zip(&own));
-            found.extend(rows.filter(|(_, (theirs, own))| theirs.contradicts(own)).map(|it| it.0));
+            for (key, (theirs, own)) in busy.into_iter().zip(answers[0].iter().zip(&own)) {
+                if theirs.history == own.history || theirs.hash == own.hash {
+                    keys.retain(|it| *it != key);
+                    found.extend(theirs.contradicts(own).then_some(key));
+                }
+            }
         }
-        Ok(is_fair.then_some(found))
+        Ok(is_fair.then_some(Comparison { contradictions: found, unsettled: keys }))
     }
 
     /// Fetches these rows from `peer`. Gives `None` if they cannot be compared with this node's now.

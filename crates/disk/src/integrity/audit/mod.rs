@@ -175,7 +175,9 @@ impl Audit<'_> {
         };
         fastrand::shuffle(&mut keys);
         keys.truncate(MAX_KEYS);
-        let Some(keys) = self.contradictions(peer, subject, keys)? else { return Ok(None) };
+        // The next pass looks at unsettled rows again.
+        let Some(comparison) = self.compare(peer, subject, keys)? else { return Ok(None) };
+        let keys = comparison.contradictions;
         if keys.is_empty() {
             return Ok(Some(until));
         }

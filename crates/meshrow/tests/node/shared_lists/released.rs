@@ -31,10 +31,10 @@ fn a_write_that_0_5_0_replayed_is_not_replayed_again() {
 
     fleet.stop("n0,n1,n2,n3,n4").unwrap();
     fs::remove_file(&program).and_then(|()| symlink(BINARY, &program)).unwrap();
-    // The last member holds the format back.
+    // The last member holds the format back, and may have replayed them too.
     fleet.start("n0,n1,n2,n3").unwrap();
-    for verb in ["replay?force=true", "discard"] {
-        author.post(&format!("/v1/stranded/{verb}"), "").refused(409, "conflict", "upgrade");
+    for (verb, why) in [("replay?force=true", "upgrade"), ("discard", "n4")] {
+        author.post(&format!("/v1/stranded/{verb}"), "").refused(409, "conflict", why);
     }
     let assert_replies_are_kept = || {
         assert_eq!(keys.each_ref().map(|key| peer.write_keyed(key, "", add).token()), tokens);

@@ -39,7 +39,7 @@ Three refusals ended too. An element of a `varchar[]` is now a `varchar`, so an 
 
 We then ran 612 statements on a node and on PostgreSQL 15: 17 sources of a zero, as a subquery, a view, a view of a view and a `WITH` query, each in 9 uses. Wherever both gave rows, those were the same. The node refused 134 with `0A000`, and answered 4 that PostgreSQL failed. It also failed 12 that PostgreSQL answers, all on a view that is only `VALUES`, which that version does not merge into its reader. The node now follows it there.
 
-**What is left is the planner's choice.** All 4 are `WHERE 1 / a > 0` on an empty subquery with `DISTINCT`. PostgreSQL moves the condition into the subquery, and then computes it. Add `OFFSET 0`, which changes no row, and it answers as the node does. Its manual promises neither: a note on `CASE`, which points to section 4.2.14, says that parts of an expression are computed at various times, and that a constant `1/0` "will usually" fail in planning ([quoted here](https://postgresql.org/message-id/30407.1455814869%40sss.pgh.pa.us)). No row has the failing value, so the answer is right by SQL's own rules. We no longer list this as a wrong answer. The reference states it, and a test holds both forms against PostgreSQL.
+**What is left is the planner's choice.** All 4 are `WHERE 1 / a > 0` on an empty subquery with `DISTINCT`. PostgreSQL moves the condition into the subquery, and then computes it. Add `OFFSET 0`, which changes no row, and it answers as the node does. Its manual promises neither: a note on `CASE`, which points to section 4.2.14, says that parts of an expression are computed at various times, and that a constant `1/0` "will usually" fail in planning ([quoted here](https://postgresql.org/message-id/30407.1455814869%40sss.pgh.pa.us)). No row has the failing value, so we first kept the answer. But we promise PostgreSQL's rows or an error. So planning now runs once more, as if each condition had moved into a subquery that sorts, groups or drops duplicates, and a constant that fails then gets a refusal. A condition on a `UNION` is still answered, since each side would need a run of its own: see `known_issue_that_a_failing_condition_which_postgresql_moves_into_a_union_is_answered`.
 
 **Cost.** Preparing a statement with such a constant runs one more small query. If the constant fails, the statement is translated again for each set of parameters. A write to a table with an index on arithmetic computes that once more, and creating the index reads the table once more.
 

@@ -166,6 +166,31 @@ async fn a_computed_time_has_its_type_in_a_view_that_only_sqlite_can_read() {
 }
 
 #[tokio::test]
+async fn times_among_other_text_in_a_view_compare_as_times() {
+    let (_cluster, client) = start().await;
+    let view = "SET meshrow.dialect = sqlite;
+        CREATE VIEW v AS SELECT host, ifnull(max(at), 'never') AS t FROM beats GROUP BY host
+            UNION ALL SELECT 'new', 'never'; RESET ALL";
+    client.batch_execute(view).await.unwrap();
+    for (condition, hosts) in [
+        ("t < '2027-01-05T08:00Z'", "dead"),
+        ("'2027-01-05T06:00Z' > t", ""),
+        ("t BETWEEN '2027-01-05T06:00Z' AND '2027-01-05T08:00Z'", "dead"),
+        ("t IN ('2027-01-05T08:00+01', 'never')", "dead,new"),
+        ("t = 'never'", "new"),
+    ] {
+        for source in ["v", "(SELECT host, max(t) AS t FROM v GROUP BY host) q"] {
+            let sql = format!("SELECT host FROM {source} WHERE {condition} ORDER BY host");
+            assert_eq!(text(&client, &sql).await, hosts, "{sql}");
+        }
+    }
+    for (sign, value) in [("<", "2027-01-05T08:00Z"), ("=", "never")] {
+        let found = client.query(&format!("SELECT 1 FROM v WHERE t {sign} $1"), &[&value]).await;
+        assert_eq!(found.unwrap().len(), 1, "{value}");
+    }
+}
+
+#[tokio::test]
 async fn a_views_columns_keep_their_types_where_sqlite_orders_a_joins_columns_otherwise() {
     let (_cluster, client) = start().await;
     let view = "SET meshrow.dialect = sqlite;

@@ -238,6 +238,25 @@ const MOVED: &str =
     "SELECT count(*) FROM (SELECT DISTINCT id, 0 AS a FROM t WHERE id = 9) q WHERE 1 / a > 0";
 const UNMOVED: &str = "SELECT count(*) FROM (SELECT DISTINCT id, 0 AS a FROM t WHERE id = 9 OFFSET 0) q WHERE 1 / a > 0";
 
+const MOVED_TO_GROUPS: &str =
+    "SELECT count(*) FROM (SELECT id, 0 AS a FROM t WHERE id = 9 GROUP BY id) q WHERE 1 / a > 0";
+const MOVED_TO_UNION: &str = "SELECT count(*) FROM (SELECT id AS a FROM t WHERE id = 9
+    UNION SELECT 0::bigint FROM t WHERE id = 9) q WHERE 1 / a > 0";
+
+const BESIDE_MOVED: Cases = &[
+    ("SELECT 1 / a FROM (SELECT DISTINCT id, 0 AS a FROM t WHERE id = 9) q", ""),
+    ("SELECT id FROM (SELECT DISTINCT id, 0 AS a FROM t) q WHERE a = 0 OR 1 / a > 0", "1"),
+    (
+        "SELECT n FROM (SELECT count(*) AS n, 1 AS a FROM t WHERE id = 9) q WHERE a / (n - 1) < 0",
+        "0",
+    ),
+];
+
+#[test]
+fn known_issue_that_a_failing_condition_which_postgresql_moves_into_a_union_is_answered() {
+    check(&mut start().1, &[(MOVED_TO_UNION, "0")]);
+}
+
 #[test]
 fn bad_arithmetic_on_a_subquerys_constant_column_fails_though_no_row_needs_it() {
     check(&mut start().1, CONSTANT_COLUMNS);
@@ -253,8 +272,10 @@ fn bad_arithmetic_on_a_constant_column_of_a_view_or_of_values_fails_though_no_ro
 }
 
 #[test]
-fn a_condition_that_postgresql_may_move_into_a_subquery_gives_the_right_rows() {
-    check(&mut start().1, &[(MOVED, "0"), (UNMOVED, "0")]);
+fn a_failing_condition_that_postgresql_may_move_into_a_subquery_is_refused() {
+    let (_cluster, mut client) = start();
+    check(&mut client, &[(MOVED, "0A000"), (MOVED_TO_GROUPS, "0A000"), (UNMOVED, "0")]);
+    check(&mut client, BESIDE_MOVED);
 }
 
 #[test]
@@ -391,7 +412,9 @@ fn the_expected_rejections_are_those_of_postgresql() {
             VIEWS_AND_VALUES,
         ])
         .for_each(|cases| check(&mut client, cases));
-    check(&mut client, &[(MOVED, "22012"), (UNMOVED, "0")]);
+    check(&mut client, &[(MOVED, "22012"), (MOVED_TO_GROUPS, "22012"), (UNMOVED, "0")]);
+    check(&mut client, &[(MOVED_TO_UNION, "22012")]);
+    check(&mut client, BESIDE_MOVED);
 }
 
 #[test]

@@ -56,7 +56,13 @@ fn check_for(sign: &str) -> fn(&Term) -> Result<()> {
 
 impl Translator<'_> {
     /// Brings two operands to the type in which they are compared.
-    pub(super) fn pair(&mut self, left: Term, sign: &str, right: Term) -> Result<(Term, Term)> {
+    pub(super) fn pair(
+        &mut self,
+        mut left: Term,
+        sign: &str,
+        mut right: Term,
+    ) -> Result<(Term, Term)> {
+        self.read_both_alike(&mut left, &mut right)?;
         self.check_same_arrays(&left, &right)?;
         let right = untyped::beside(&left, right);
         let left = untyped::beside(&right, left);
@@ -82,7 +88,8 @@ impl Translator<'_> {
         self.audit.is_none().then(|| index_hint(column, sign, others, self.is_filter))?
     }
 
-    pub(super) fn compare(&mut self, left: Term, sign: &str, right: Term) -> Result<Term> {
+    pub(super) fn compare(&mut self, mut left: Term, sign: &str, mut right: Term) -> Result<Term> {
+        self.read_both_alike(&mut left, &mut right)?;
         let mirrored = sign.replace('<', "(").replace('>', "<").replace('(', ">");
         let mirrored = if sign == "<>" { sign } else { &mirrored };
         let loose = untyped::comparison(&left, sign, &right);
@@ -155,7 +162,8 @@ impl Translator<'_> {
         }
     }
 
-    fn is_in_list(&mut self, subject: Term, mut items: Vec<Term>) -> Result<Term> {
+    fn is_in_list(&mut self, mut subject: Term, mut items: Vec<Term>) -> Result<Term> {
+        self.read_alike(&mut subject, &mut items)?;
         items.iter().try_for_each(|item| self.check_same_arrays(&subject, item))?;
         // PostgreSQL may then read the subject as another type for each item.
         let is_mixed = items.iter().any(|item| item.kind != items[0].kind)

@@ -62,6 +62,13 @@ impl Folding {
         self.has_constant_column |= has_constant_column && view.constants.is_empty();
     }
 
+    /// Takes those of `other`, which PostgreSQL may or may not compute.
+    pub fn add_doubts(&mut self, other: Self) {
+        let doubtful = |it| Constant { is_optional: true, ..it };
+        self.constants.extend(other.constants.into_iter().map(doubtful));
+        self.settled += other.settled;
+    }
+
     /// Keeps it with the guards that hold here.
     pub fn note(&mut self, mut constant: Constant) {
         let known = Vec::from_iter(self.guards.iter().flatten().map(String::as_str)).join(" AND ");
@@ -111,7 +118,9 @@ impl Translator<'_> {
             return;
         }
         let is_optional = self.folding.printings > mark.printings;
-        if is_optional && self.planning.is_some() && !self.is_filter {
+        if self.planning.as_ref().is_some_and(|it| is_optional || it.moves_conditions)
+            && !self.is_filter
+        {
             return;
         }
         // Planning may have put a value in the place of the earlier ones.

@@ -270,14 +270,21 @@ fn plan(
     schema: &Schema,
     reading: &Reading,
 ) -> Result<Folding> {
-    let mut translator = Translator::new(source, schema, reading);
-    (translator.parameters, translator.planning) =
-        (parameters.into(), Some(Planning::with(values)));
-    parser::with_statement(source, tokens, |statement, more_rows| {
-        translator.more_rows = more_rows;
-        translator.statement(statement)
-    })?;
-    Ok(translator.folding)
+    let run = |moves_conditions| -> Result<(Folding, bool)> {
+        let mut translator = Translator::new(source, schema, reading);
+        (translator.parameters, translator.planning) =
+            (parameters.into(), Some(Planning::with(values, moves_conditions)));
+        parser::with_statement(source, tokens, |statement, more_rows| {
+            translator.more_rows = more_rows;
+            translator.statement(statement)
+        })?;
+        Ok((translator.folding, translator.planning.is_some_and(|it| it.has_one_apart)))
+    };
+    let (mut folding, has_one_apart) = run(false)?;
+    if has_one_apart {
+        folding.add_doubts(run(true)?.0);
+    }
+    Ok(folding)
 }
 
 impl<'a> Translator<'a> {

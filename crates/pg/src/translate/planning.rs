@@ -20,6 +20,10 @@ pub(super) struct Planning {
     operands: Vec<String>,
     /// What may become of the next query's results.
     next_results: Option<Results>,
+    /// It looks only at conditions, as PostgreSQL may move them into a subquery that it computes apart.
+    pub moves_conditions: bool,
+    /// It has met such a subquery.
+    pub has_one_apart: bool,
 }
 
 /// A result of a subquery, or a whole query of `WITH`.
@@ -39,8 +43,8 @@ pub(super) enum Results {
 }
 
 impl Planning {
-    pub fn with(values: &[Value]) -> Self {
-        Self { values: values.to_vec(), ..Self::default() }
+    pub fn with(values: &[Value], moves_conditions: bool) -> Self {
+        Self { values: values.to_vec(), moves_conditions, ..Self::default() }
     }
 }
 
@@ -53,6 +57,13 @@ impl Translator<'_> {
 
     pub(super) fn expected_results(&mut self) -> Option<Results> {
         self.planning.as_mut()?.next_results.take()
+    }
+
+    /// What is left of `results` for a query that sorts, groups or drops duplicates.
+    pub(super) fn results_apart(&mut self, results: Option<Results>) -> Option<Results> {
+        let planning = self.planning.as_mut().filter(|_| results == Some(Results::Inlined))?;
+        planning.has_one_apart = true;
+        results.filter(|_| planning.moves_conditions)
     }
 
     /// Puts away the constants since `mark`, until their part is [read](Self::read_part).

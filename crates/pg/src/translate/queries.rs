@@ -352,7 +352,12 @@ impl Translator<'_> {
         };
         let is_aggregate = aggregates != self.counts.aggregates;
         let is_plain = !is_aggregate && count == 0 && groups.is_empty() && keys.is_empty();
-        self.plan_results(&mut columns, results.filter(|_| is_plain && select.distinct.is_none()));
+        let results = if is_plain && select.distinct.is_none() {
+            results
+        } else {
+            self.results_apart(results)
+        };
+        self.plan_results(&mut columns, results);
         let mut tail = if from.is_empty() { from } else { format!(" FROM {from}") };
         let uses = self.own_uses().count();
         tail += &self.filter("WHERE", select.selection.as_ref())?;

@@ -52,6 +52,8 @@ pub(super) struct Term {
     pub padding: Padding,
     /// As a `numeric` it has no fraction, since it comes from integers alone and from no division.
     pub is_whole: bool,
+    /// It has no type, but some of its values are times or UUIDs of this one.
+    pub among: Option<Type>,
 }
 
 impl Kind {
@@ -84,6 +86,7 @@ impl Term {
             not_null: false,
             padding: Padding::None,
             is_whole: false,
+            among: None,
         }
     }
 
@@ -129,7 +132,8 @@ impl Term {
 
     /// An expression that gives one of this term's values.
     pub fn chosen_by(&self, sql: String) -> Self {
-        Self::new(sql, self.kind).padded(self.padding).whole_if(self.is_whole)
+        let Self { kind, padding, is_whole, among, .. } = *self;
+        Self { padding, is_whole, among, ..Self::new(sql, kind) }
     }
 
     /// Operators and aggregates take a `name` or a `"char"` as text.

@@ -3,7 +3,41 @@
 //! To SQLite no number equals a text, so the string is also read as a number where it meets one.
 
 use super::term::{Kind, Origin, Term};
+use super::{Result, Translator};
 use crate::types::Type;
+
+impl Translator<'_> {
+    /// Where a `column` has times or UUIDs among other text, it reads as such whatever is spelt like one,
+    /// both in that column and in the text that it is compared with.
+    pub(super) fn read_alike(&mut self, column: &mut Term, values: &mut [Term]) -> Result<()> {
+        // The schema's own rules convert the constants of a view.
+        let Some(kind) = column.among.filter(|_| !self.is_stored) else { return Ok(()) };
+        let read = |it: &Term| format!("pg_regular_if_valid({}, {})", it.sql, kind.oid());
+        let is_given = |it: &&mut Term| {
+            matches!(it.kind, Kind::Unknown | Kind::Known(Type::Text))
+                && it
+                    .text()
+                    .is_none_or(|text| meshrow_values::normalise(&text.into(), kind).is_ok())
+                && it.sql != "NULL"
+        };
+        for value in values.iter_mut().filter(is_given) {
+            *value = self.coerce(value.clone(), Type::Text)?;
+            value.sql = read(value);
+            if value.text().is_some() {
+                value.origin = Origin::Computed;
+            }
+            if column.among.take().is_some() {
+                column.sql = read(column);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn read_both_alike(&mut self, left: &mut Term, right: &mut Term) -> Result<()> {
+        self.read_alike(left, std::slice::from_mut(right))?;
+        self.read_alike(right, std::slice::from_mut(left))
+    }
+}
 
 /// `value` as a number if it is one, and otherwise as it is. Nothing, unless it is a string or a
 /// parameter of text, beside a `column` for which SQLite converts nothing.

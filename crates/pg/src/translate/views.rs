@@ -15,7 +15,7 @@ use super::queries::Select;
 use super::scope::{Column, columns_of};
 use super::sources::{column_type, marked, needs_mark, stored};
 use super::spellings::Index;
-use super::term::Origin;
+use super::term::{Kind, Origin};
 use super::{Result, Stop, Translator, parser, unsupported};
 use crate::error::Error;
 use crate::schema::{Schema, ViewColumn};
@@ -123,6 +123,10 @@ impl<'a> Translator<'a> {
                 None if translated == Some(Type::Int8) => stored(sql, "bigint", false, true),
                 None => stored(sql, &it.declared_type, it.is_regular, true),
             };
+            if matches!(term.kind, Kind::Any | Kind::Known(Type::Text)) {
+                let among = self.schema.stored.normaliser().type_among(name, at);
+                term.among = among.filter(|&it| it != Type::Bool);
+            }
             if let Origin::Irregular { indexed: true, index, .. } = &mut term.origin {
                 *index = view.and_then(|view| self.index_behind(view, &it.name));
             }

@@ -100,6 +100,11 @@ impl Normaliser {
         }
     }
 
+    /// The type that some of a view's values in this column have, while others may be any text.
+    pub fn type_among(&self, relation: &str, at: usize) -> Option<Type> {
+        self.relations.columns.get(&relation.to_ascii_lowercase())?.get(at)?.nature.kind()
+    }
+
     /// SQL for a timestamp column's default by the transaction's exact time, if it reads the clock.
     pub fn exact_default(&self, table: &str, column: &str) -> Option<&str> {
         let targets = self.relations.targets.get(&table.to_ascii_lowercase())?;

@@ -167,9 +167,10 @@ fn the_checks_of_generated_values_do_not_count_as_returned_rows() {
     let mut client = cluster.raw("n0");
     let table = "CREATE TABLE q (k bigint PRIMARY KEY, n bigint GENERATED ALWAYS AS (k) STORED)";
     client.simple(table).unwrap();
-    // The statements of one transaction share the limit of 64 MiB, and the first leaves under one.
+    // The statements of one transaction share the limit of 64 MiB, and the first leaves under one. Its column's name
+    // is as long as a row.
     let pad = "x".repeat(1 << 20);
-    let first = format!("INSERT INTO q SELECT -a FROM generate_series(1, 63) a RETURNING '{pad}'");
+    let first = format!("INSERT INTO q SELECT -a FROM generate_series(1, 62) a RETURNING '{pad}'");
     let both = format!("{first}; INSERT INTO q SELECT generate_series(1, 40000)");
     let refusal = client.simple(&format!("{both} RETURNING NULL")).map(drop).unwrap_err();
     assert!(refusal.message.contains("returned rows are over the limit"), "{refusal:?}");

@@ -53,7 +53,7 @@ impl Collected {
         }
         let limit = self.limit >> 20;
         let error = format!(
-            "the returned rows and column names are over the limit of {limit} MiB: use a query"
+            "the returned rows are over the limit of {limit} MiB, with their column names: use a query"
         );
         Err(ApiError::new(Code::TooLarge, error))
     }

@@ -3,33 +3,33 @@
 use serde_json::json;
 
 use super::{damage, eventually};
-use crate::harness::{Reply, TestFleet};
-use crate::linearizable::{BUMP, decided, fleet, leader};
+use crate::harness::Reply;
+use crate::linearizable::{BUMP, decided, fleet, leader, returned};
 
 const TABLE: &str = "SELECT n FROM hosts";
-
-/// Damages the counter of `n0`, and waits until that node refuses it.
-fn damaged(fleet: &TestFleet, value: u64) {
-    fleet.converge();
-    damage(fleet, &[0], &format!("UPDATE hosts SET n = {value}"));
-    eventually("it refuses the table", || fleet.n(0).query("", TABLE).status == 503);
-}
 
 #[test]
 fn a_node_that_refuses_a_table_leaves_the_lead_to_another() {
     let fleet = fleet(3);
-    decided(&fleet.n(1), "1", BUMP).ok();
-    damaged(&fleet, 1000);
-    for (round, gone) in [1, 2].into_iter().enumerate() {
-        // The damaged node and one other are left, so either may close the term.
-        fleet.kill(&format!("n{gone}")).unwrap();
-        let sound = fleet.n(3 - gone);
-        let reply = decided(&sound, &format!("round {round}"), BUMP);
-        assert_eq!(reply.ok()["results"][0]["rows"], json!([[round + 2]]));
-        fleet.start(&format!("n{gone}")).unwrap();
-        eventually("another node leads", || {
-            fleet.n(gone).query("level=linearizable", TABLE).status == 200 && leader(&fleet) != 0
+    decided(&fleet.n(0), "1", BUMP).ok();
+    fleet.converge();
+    let damaged = (leader(&fleet) + 1) % 3;
+    damage(&fleet, &[damaged], "UPDATE hosts SET n = 1000");
+    eventually("it refuses the table", || fleet.n(damaged).query("", TABLE).status == 503);
+    // Once both others have led, it is the first heir.
+    for number in 2..6 {
+        let mut leading = damaged;
+        eventually("a sound node leads", || {
+            let sound = fleet.n((damaged + 1) % 3);
+            let is_current = sound.query("level=linearizable", TABLE).status == 200;
+            let name = sound.status()["leader"].as_str().map(|it| it[1..].parse().unwrap());
+            leading = name.unwrap_or(damaged);
+            is_current && leading != damaged
         });
+        fleet.kill(&format!("n{leading}")).unwrap();
+        let reply = decided(&fleet.n(3 - leading - damaged), &number.to_string(), BUMP);
+        assert_eq!(returned(&reply), number);
+        fleet.start(&format!("n{leading}")).unwrap();
     }
 }
 

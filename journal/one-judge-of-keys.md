@@ -15,7 +15,7 @@ A key must be saved together with its write. So plain writes keep theirs in the 
 
 ## The rule
 
-Each memory says *used*, *perhaps* or *never*, and can forget only by making its answer *perhaps*. A write runs only if the other two say *never*. Its own memory is asked in the same step as the write, as before. If that has the key, the repeat gets its reply, whatever the others say.
+Each memory says *used*, *perhaps* or *never*, and can forget only by making its answer *perhaps*. A write runs only if the other two say *never*. Its own memory is asked in the same step as the write, as before. If that has the key, the repeat gets its reply, whatever the others say. While a request is being served no memory may have its key yet, so the node keeps that key from the other ways until then.
 
 | Memory | How it forgets |
 |---|---|
@@ -42,5 +42,5 @@ The secret is a hash of the key, the access token's name and the statements, and
 
 ## What remains
 
-- Two different requests under one key, which take different ways at the same moment, can both run.
-- A bare key runs again if its node's disk is replaced and its plain table is made linearizable between the tries.
+- Two different requests under one key can both run, if they take different ways, and the second comes while the first has no known outcome and no waiting client.
+- A bare key runs again if its node's disk is replaced and its plain table is made linearizable between the tries. Refusing it would stop all bare keys on claims for a day after each replacement, since a node cannot tell which tables were plain. `known_issue_a_new_disk_runs_a_bare_key_again_whose_table_has_become_linearizable` shows it.

@@ -4,6 +4,7 @@
 //! Each answers a repeat that comes its way. But a retry may take another way than the first try did, as after a table
 //! was replaced. So before a write runs, this asks the other two.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, KEY_NOT_RUN};
@@ -13,6 +14,7 @@ use meshrow_core::timeline::AGREEMENT;
 use meshrow_disk::{Recalled, check_key_form, key_refusal, tag_of_key, time_of_key};
 use meshrow_schema::OUTCOMES;
 use meshrow_store::{Claimed, claimed};
+use parking_lot::Mutex;
 
 use super::Node;
 
@@ -37,8 +39,40 @@ enum Trace {
     Never,
 }
 
+/// The tags of the keys whose requests are being served, each with their way and their number. A process is one node.
+static UNDER_WAY: Mutex<BTreeMap<u64, (Way, usize)>> = Mutex::new(BTreeMap::new());
+
+/// Keeps a key from the other ways, while no memory may have it yet.
+pub(super) struct UnderWay(u64);
+
+impl UnderWay {
+    pub fn new(key: &str, way: Way) -> Result<Self, ApiError> {
+        let (tag, mut all) = (tag_of_key(key), UNDER_WAY.lock());
+        let (taken, requests) = all.entry(tag).or_insert((way, 0));
+        if *taken != way {
+            let error = format!(
+                "nothing was written: another request with the Idempotency-Key {key:?} is under way"
+            );
+            return Err(ApiError::new(Code::Overloaded, error));
+        }
+        *requests += 1;
+        Ok(Self(tag))
+    }
+}
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        let mut all = UNDER_WAY.lock();
+        match all.get_mut(&self.0) {
+            Some((_, requests @ 2..)) => *requests -= 1,
+            _ => drop(all.remove(&self.0)),
+        }
+    }
+}
+
 impl Node {
-    /// Fails unless the key cannot have run in another way, or this way's own memory will answer it.
+    /// Fails unless the key cannot have run in another way, or this way's own memory will answer it. The key
+    /// must be [`UnderWay`] from before this until its write has ended.
     pub(super) async fn judge_key(
         &self,
         key: &str,

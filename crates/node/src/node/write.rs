@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 
 use super::acknowledge::Saved;
 use super::cancel::Cancel;
-use super::keys::Way;
+use super::keys::{UnderWay, Way};
 use super::normalise::{is_long, normalise};
 use super::stranded::absent_members;
 use super::{Node, aside_if, is_large};
@@ -140,7 +140,9 @@ impl Node {
         let is_slow = schema.routing().has_any() && is_long(request.sql());
         let route = aside_if(is_slow, || request.route(&schema))?;
         let way = if route == Route::Leader { Way::Claim } else { Way::Plain };
-        if let Some(key) = &options.idempotency_key {
+        let key = options.idempotency_key.as_deref();
+        let _under_way = key.map(|key| UnderWay::new(key, way)).transpose()?;
+        if let Some(key) = key {
             self.judge_key(key, way, options.timeout).await?;
         }
         let written = match way {

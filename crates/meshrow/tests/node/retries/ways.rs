@@ -32,6 +32,15 @@ fn migrate_keyed(node: &Http, key: &str, ddl: &str) -> Reply {
     Reply::of(request.header("Idempotency-Key", key).send(json!([ddl]).to_string()))
 }
 
+/// Sends a plain write, a claim or a schema change.
+fn send(node: &Http, way: usize, key: &str) -> Reply {
+    match way {
+        0 => decided(node, key, ADD),
+        1 => decided(node, key, BUMP),
+        _ => migrate_keyed(node, key, "CREATE TABLE IF NOT EXISTS other (id INT PRIMARY KEY)"),
+    }
+}
+
 #[test]
 fn no_key_runs_again_whichever_kinds_its_table_has_had_since() {
     let fleet = TestFleet::up(1, 1);
@@ -59,11 +68,7 @@ fn no_key_runs_again_whichever_kinds_its_table_has_had_since() {
 fn a_key_that_has_taken_one_way_is_refused_on_the_other_two() {
     let fleet = fleet(1);
     let node = fleet.n(0);
-    let send = |way, key: &str| match way {
-        0 => decided(&node, key, ADD),
-        1 => decided(&node, key, BUMP),
-        _ => migrate_keyed(&node, key, "CREATE TABLE IF NOT EXISTS other (id INT PRIMARY KEY)"),
-    };
+    let send = |way, key: &str| send(&node, way, key);
     for first in 0..3 {
         let key = new_key();
         send(first, &key).ok();
@@ -72,6 +77,22 @@ fn a_key_that_has_taken_one_way_is_refused_on_the_other_two() {
         }
         send(first, &key).ok();
         send(first, &key_ahead_by(3_600_000)).refused(409, "conflict", "ahead of this node");
+    }
+}
+
+#[test]
+fn of_the_requests_that_come_at_once_under_one_key_only_one_runs() {
+    let fleet = fleet(1);
+    let node = fleet.n(0);
+    for _ in 0..30 {
+        let key = new_key();
+        let replies = std::thread::scope(|scope| {
+            [0, 1, 2]
+                .map(|way| (way, &node, &key))
+                .map(|(way, node, key)| scope.spawn(move || send(node, way, key)))
+                .map(|it| it.join().unwrap())
+        });
+        assert_eq!(replies.iter().filter(|it| it.status == 200).count(), 1, "{replies:?}");
     }
 }
 

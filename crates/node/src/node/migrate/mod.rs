@@ -30,6 +30,7 @@ use self::plan::Plan;
 use super::acknowledge::{Saved, is_too_small_for_strict};
 use super::cancel::Cancel;
 use super::decree::DECREE_TIME;
+use super::keys::{UnderWay, Way};
 use super::undecided::behind;
 use super::{Node, WriteOptions, allowed, unblock};
 use crate::gate::Gate;
@@ -93,6 +94,8 @@ impl Node {
         let results = vec![StatementResult::default(); ddl.len()];
         let key = options.idempotency_key.as_ref().map(|key| migration_key(key, &ddl));
         let key_text = options.idempotency_key.clone();
+        let _under_way =
+            key_text.as_ref().map(|it| UnderWay::new(it, Way::Migration)).transpose()?;
         let order = Order { key: key.transpose()?, key_text, if_version, ..Order::new(ddl)? };
         let reply = self.carry_out(order, None, options, &mut Cancel::default()).await?;
         Ok(MigrationReply { results, ..reply })

@@ -31,3 +31,12 @@ A subscription tells of cells that change, and a sort key need not be selected.
 | **Add each row's place as a column** | Chosen |
 
 The price is that no query of a template is incremental. The node runs it again after each change of its tables, where before it did so only when the result had changed.
+
+So a change now runs the query twice: once to notice it, and once to render. These are the median milliseconds from a write to the new file, in two alternating runs of seven writes. The machine was busy, and the new command was a development build, so they give only the size of the cost.
+
+| Rows | 0.6.0 | Now |
+|---|---|---|
+| 1,000 | 12, 14 | 14, 22 |
+| 100,000 | 438, 627 | 903, 1,370 |
+
+With each row's place known, the command could apply the changes to its last result, and save the second run. That has not been tried.

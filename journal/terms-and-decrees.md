@@ -45,9 +45,22 @@ An acceptor that has voted holds offers back, and does not decline them. A leade
 
 A start already records whether the run before it is whole. But that record does not say which start made it, a seal forgets it, and 0.6.0 writes it without looking at its bundles. So the mark now lists the runs whose bundles the disk still has. Such a run answers in the name of the one that the term names, which needs no new message.
 
+## Starting nodes
+
+A booted node [waits for claims that the voters have saved](bugs/booted_node_lacks_saved_claims.md). At first it did so in any term. Then 6 of 300 seeds of the fault simulator never converged, since newcomers waited for a term that only an operator could end. Now nobody waits for a broken term. Where an acceptor's disk is in no machine, the simulator's operator does as the node's message says, and gives `--trust-disk`.
+
+## What is left
+
+**Three voters, one down, and another restarts.** The term could now be closed, but its decree cannot pass: the restarted voter needs both of the others to recover its votes. Its mark shows that its disk has them all. It does not show that no copy of the disk has voted meanwhile, at the same address on another machine. Trusting the mark alone would let two decrees share a number.
+
+A sound way is for voters to remember, in memory, which machine's runs of each other they have last heard. A copy must ask both of the others before it votes, so either can then vouch that there was none. That needs new messages and an id in the mark, and was not built.
+
+**A leader's crash** still pauses the farthest client for over 3 s about once in forty. The floor is 1.5 s of silence and five round trips, and we found no step to remove.
+
 ## What it costs
 
 - Claims pause during the vote on a change of a linearizable table. That change takes two more trips to the leader, and is refused without one.
 - Claims pause from the vote on new voters until the handover, where they used to pause only for the handover.
 - Each save of bundles writes some bytes to shared memory.
+- A node that boots or joins waits for the voters' saved claims. That is one commit while the term lives.
 - With most acceptors' disks replaced, claims wait for a disk or an operator. They used to resume, with a silent loss.

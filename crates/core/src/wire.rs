@@ -252,16 +252,20 @@ pub struct Reply {
     pub newest: Option<OriginId>,
     /// How many of the asker's transactions it lacks that could be late, if the asker holds any.
     pub lacks: Option<u64>,
-    /// Tells a starting node whether the sender's machine may have lost power with it. It must end its
-    /// frame, since `None` is left out.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "if_present")]
+    /// Tells a starting node whether the sender's machine may have lost power with it. Version 0.6.0
+    /// leaves out `None`.
+    #[serde(deserialize_with = "if_present")]
     pub has_booted: Option<bool>,
+    /// Tells it the term and the slot of the last claim that the sender has saved, and not yet applied. It must
+    /// end its frame, since `None` is left out.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "if_present")]
+    pub saved: Option<(OriginId, u64)>,
 }
 
 impl Reply {
     /// Says nothing about the asker.
     pub fn bare(tag: Tag) -> Self {
-        Self { tag, yours: Vec::new(), newest: None, lacks: None, has_booted: None }
+        Self { tag, yours: Vec::new(), newest: None, lacks: None, has_booted: None, saved: None }
     }
 }
 

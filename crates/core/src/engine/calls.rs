@@ -23,7 +23,12 @@ impl Engine {
     }
 
     pub fn state(&self) -> State {
-        self.node.state
+        self.startup.shown_state()
+    }
+
+    /// Whether it would answer clients, but for claims that the voters have saved and not applied.
+    pub fn awaits_claims(&self) -> bool {
+        self.startup.awaits_claims(&self.node)
     }
 
     /// Bytes of peers' transactions that are here and not yet committed.
@@ -39,7 +44,7 @@ impl Engine {
     /// It takes time in proportion to the fleet.
     pub fn status(&self) -> Status {
         Status {
-            state: self.node.state,
+            state: self.state(),
             alone: self.startup.alone,
             behind: self.behind(),
             backlog_bytes: self.backlog_bytes(),

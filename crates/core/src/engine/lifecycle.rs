@@ -40,7 +40,7 @@ impl Engine {
             // Until others are seated, the loss of this one disk would stop all joins.
             let awaits_seats = self.node.durable.is_indispensable(self.node.member)
                 && self.node.durable.has_empty_seats();
-            let is_hurried = !self.node.is_ready() || awaits_seats;
+            let is_hurried = !self.node.is_ready() || self.awaits_claims() || awaits_seats;
             self.timers.chores_at = steady + if is_hurried { STARTING_CHORES } else { CHORES };
         }
         if self.timers.exchange_at <= steady {

@@ -70,6 +70,10 @@ impl Terms {
         self.participant.withdraw(ticket)
     }
 
+    pub fn last_claim(&self) -> Option<(OriginId, u64)> {
+        self.participant.last_claim()
+    }
+
     pub fn awaited(&self, node: &Node) -> Vec<MemberId> {
         let awaited = self.participant.awaited().iter().copied();
         awaited.filter(|it| node.durable.member(*it).is_some()).collect()

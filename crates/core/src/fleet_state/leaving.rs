@@ -5,7 +5,8 @@
 //! has the notice has all of the member's rows, and a voter accepts [`Decree::Leave`] only then.
 //!
 //! A voter that gives notice loses its seat before it is retired. That way the remaining voters
-//! have applied every decree that it accepted.
+//! have applied every decree that it accepted. It also waits for the end of any term that it accepts
+//! in, since a notice does not cover the bundles that it has saved.
 //!
 //! Only a decree can withdraw a notice, since the member's retirement may already be under way.
 //!
@@ -97,6 +98,7 @@ impl FleetState {
         self.notice_of(member) == Some(notice)
             && self.member(member).is_some_and(|it| it.started <= Some(notice))
             && !self.voters().contains(&member)
+            && !self.is_acceptor(member)
             && !self.is_in_transit(member)
     }
 

@@ -91,6 +91,11 @@ impl FleetState {
         forced > 0 && !since.any(|digest| Some(digest) == id)
     }
 
+    /// Whether the open term may need this member's word to end.
+    pub fn is_acceptor(&self, member: MemberId) -> bool {
+        self.term().is_some_and(|term| term.acceptors.iter().any(|it| it.member == member))
+    }
+
     /// Whether these are others than the open term's acceptors.
     pub fn would_unseat_term(&self, voters: &[MemberId]) -> bool {
         self.term().is_some_and(|Term { acceptors, .. }| {
@@ -103,9 +108,7 @@ impl FleetState {
     pub(super) fn may_hold_last_bundle(&self, member: MemberId) -> bool {
         let acceptors = self.term().map_or(&[][..], |it| &it.acceptors);
         let gone = acceptors.iter().filter(|it| it.member == member || self.has_left(it.member));
-        !self.is_term_broken()
-            && acceptors.iter().any(|it| it.member == member)
-            && 2 * gone.count() > acceptors.len()
+        !self.is_term_broken() && self.is_acceptor(member) && 2 * gone.count() > acceptors.len()
     }
 
     /// How far this node has applied a term that it knows. For one that has ended, that is the highest number.

@@ -58,6 +58,10 @@ impl Acceptor {
         self.current.early.is_empty()
     }
 
+    pub fn last_claim(&self) -> Option<(OriginId, u64)> {
+        self.held.iter().rfind(|(_, bundle)| !bundle.rows.is_empty()).map(|(place, _)| *place)
+    }
+
     pub fn enter_term(&mut self) {
         self.current = Progress::default();
     }

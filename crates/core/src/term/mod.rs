@@ -213,6 +213,11 @@ impl Participant {
             && self.leader.as_ref().is_none_or(Leader::is_idle)
     }
 
+    /// The term and the slot of the last bundle with rows that it has accepted, and not yet applied.
+    pub fn last_claim(&self) -> Option<(OriginId, u64)> {
+        self.acceptor.last_claim()
+    }
+
     /// The acceptors for whose answers this node has long waited, to close its term.
     pub fn awaited(&self) -> &[MemberId] {
         &self.closer.awaited

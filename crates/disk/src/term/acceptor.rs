@@ -10,6 +10,7 @@ use std::sync::{Arc, mpsc};
 
 use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::{HlcTimestamp, OriginId};
 use meshrow_core::term::{Bundle, Input};
 
 use crate::directory::if_there;
@@ -18,17 +19,42 @@ use crate::{Directory, Error, Run};
 const FILE: &str = "bundles";
 const ZEROS: usize = 2 << 20;
 
-/// Damage ends the list, which counts like a rollback of this one disk. The mark shows whether it has.
+/// Reads on past damage. A record that is lost counts like a rollback of this one disk, which the mark shows.
 pub fn load(dir: &Directory, held: &FleetState) -> Result<Vec<Arc<Bundle>>, Error> {
-    let bytes = if_there(fs::read(dir.path().join(FILE)))?.unwrap_or_default();
-    let mut rest = &bytes[..];
-    let records = std::iter::from_fn(|| {
-        let mut word = || rest.split_off(..4)?.first_chunk().copied().map(u32::from_le_bytes);
-        let (length, crc) = (word()?, word()?);
-        let body = rest.split_off(..length as usize).filter(|it| crc32fast::hash(it) == crc)?;
-        postcard::from_bytes(body).ok()
-    });
-    Ok(records.filter(|it: &Arc<Bundle>| held.lacks_bundle(it)).collect())
+    let Some(term) = held.term() else { return Ok(Vec::new()) };
+    let path = dir.path().join(FILE);
+    let (mut bundles, is_damaged) = read(&if_there(fs::read(&path))?.unwrap_or_default(), term.id);
+    if is_damaged {
+        tracing::warn!("{} is damaged, and only its sound records are kept", path.display());
+    }
+    bundles.retain(|it| held.lacks_bundle(it));
+    Ok(bundles)
+}
+
+/// Gives the sound records, and says whether any follows damage. A power cut may have torn the last.
+fn read(mut rest: &[u8], term: OriginId) -> (Vec<Arc<Bundle>>, bool) {
+    let (mut bundles, mut has_skipped, mut is_damaged) = (Vec::new(), false, false);
+    while !rest.is_empty() {
+        match record(rest, has_skipped.then_some(term)) {
+            Some((bundle, after)) => {
+                bundles.push(bundle);
+                is_damaged |= std::mem::take(&mut has_skipped);
+                rest = after;
+            }
+            None => (has_skipped, rest) = (true, &rest[1..]),
+        }
+    }
+    (bundles, is_damaged)
+}
+
+/// The record that these bytes begin with, and what follows it. A search names a `term`, to spare most checksums.
+fn record(mut rest: &[u8], term: Option<OriginId>) -> Option<(Arc<Bundle>, &[u8])> {
+    let mut word = || rest.split_off(..4)?.first_chunk().copied().map(u32::from_le_bytes);
+    let (length, crc) = (word()?, word()?);
+    let body = rest.split_off(..length as usize)?;
+    let (stamp, _) = postcard::take_from_bytes::<HlcTimestamp>(body).ok()?;
+    (term.is_none_or(|it| it == stamp.origin) && crc32fast::hash(body) == crc).then_some(())?;
+    Some((postcard::from_bytes(body).ok()?, rest))
 }
 
 fn records(bundles: &[Arc<Bundle>]) -> Result<Vec<u8>, Error> {
@@ -94,6 +120,30 @@ pub fn run(
             }
             (Err(error), false) => tracing::warn!(%error, "cannot save the leader's bundles"),
             (Err(_), true) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_anywhere_in_one_record_costs_no_other() {
+        let bundle = |slot| {
+            let stamp = HlcTimestamp { time: slot, origin: OriginId(u64::MAX / 3) };
+            Arc::new(Bundle { stamp, slot, sealed: 0, deps: Vec::new(), rows: "claim".into() })
+        };
+        let (all, term) = ([1, 2, 3].map(bundle), bundle(1).term());
+        let sound = [records(&all).unwrap(), vec![0; 100]].concat();
+        assert_eq!(read(&sound, term), (all.to_vec(), false));
+        let length = records(&all[..1]).unwrap().len();
+        for bit in 0..3 * length * 8 {
+            let (mut bytes, hit) = (sound.clone(), bit / 8 / length);
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let mut others = all.to_vec();
+            others.remove(hit);
+            assert_eq!(read(&bytes, term), (others, hit < 2), "bit {bit}");
         }
     }
 }

@@ -17,8 +17,9 @@ impl World {
             let disk = &self.nodes[**voter].disk;
             disk.place() >= place || disk.file.iter().any(|it| **it == *bundle)
         };
-        let voters = &self.configs[made_in.min(self.configs.len() - 1)].voters;
-        let is_safe = 2 * voters.iter().filter(has_it).count() > voters.len();
+        // The earlier voters may have been seated again since.
+        let mut since = self.configs[made_in.min(self.configs.len() - 1)..].iter();
+        let is_safe = since.any(|it| 2 * it.voters.iter().filter(has_it).count() > it.voters.len());
         let is_excused = !self.has_decrees || self.faults.was_spoilt;
         self.require(is_safe || is_excused, "a minority of the voters has committed a bundle");
     }

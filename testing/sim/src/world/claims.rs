@@ -23,7 +23,7 @@ const KEYS: i64 = 3;
 
 #[derive(Debug, Default)]
 pub struct Claims {
-    /// No disk is lost in this history, so nothing excuses the loss of a claim.
+    /// No disk is lost in this history, so only force excuses the loss of a claim.
     pub are_all_kept: bool,
     /// For each request that has no answer: whether it writes, and the highest number given out before it was sent.
     waiting: BTreeMap<u64, (bool, i64)>,
@@ -103,6 +103,21 @@ impl World {
         let bundles = bundles.iter().filter(|it| held.lacks_bundle(it)).cloned().collect();
         let custody = machine.custodies.entry(*member).or_default();
         custody.pass_to(origin, bundles, held.term(), |it| held.slot_of(it))
+    }
+
+    /// The number that the last claim has taken, as this host's disk has it.
+    pub fn last_claim_on(&self, host: Host) -> i64 {
+        number(&self.disk(host).tables)
+    }
+
+    /// Whether it waits for the end of a term, which may need a disk that is in no machine.
+    pub(super) fn awaits_a_lost_acceptor(&self, host: Host) -> bool {
+        let held = &self.disk(host).fleet_state;
+        let acceptors = held.term().map_or(&[][..], |it| &it.acceptors);
+        let is_lost = |id| self.living().into_iter().all(|it| self.disk(it).member != id);
+        let lost = Vec::from_iter(acceptors.iter().map(|it| it.member).filter(|id| is_lost(*id)));
+        self.machines[host].run.as_ref().is_some_and(|it| it.engine.awaits_claims())
+            && (lost.iter().any(|id| !held.has_left(*id)) || 2 * lost.len() > acceptors.len())
     }
 
     /// The acceptors that this host says that it waits for.
@@ -187,7 +202,8 @@ impl World {
     /// The manual lets claims be lost only with most of the voters, or by force.
     fn may_lose_claims(&self) -> bool {
         let is_cut = |it: &Decree| matches!(it, Decree::Term(it) if it.is_census);
-        !self.history.claims.are_all_kept
+        let is_forced = |it: Host| self.disk(it).fleet_state.lineage().0 > 0;
+        (!self.history.claims.are_all_kept || self.living().into_iter().any(is_forced))
             && (self.history.is_beyond_model
                 || !self.history.forks.is_empty()
                 || self.history.decrees.values().any(|it| is_cut(&it.decree)))

@@ -201,7 +201,10 @@ impl World {
     pub fn needs_trust(&self, host: Host) -> bool {
         let Disk { fleet_state, member: me, past, .. } = self.disk(host);
         let (assurance, living) = (self.assurance(host), self.living());
-        if self.needs_operator(host) || self.is_misplaced(host) && self.has_moved_with_most(host) {
+        if self.needs_operator(host)
+            || self.awaits_a_lost_acceptor(host)
+            || self.is_misplaced(host) && self.has_moved_with_most(host)
+        {
             return true;
         }
         // A successor waits for the voters that admitted it, and no other disk may be left of them.

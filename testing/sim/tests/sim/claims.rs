@@ -152,6 +152,12 @@ fn a_leaders_crash_among_seven_regions_seldom_pauses_claims_for_three_seconds() 
     Ok(())
 }
 
+#[test]
+fn known_issue_a_leaders_crash_among_seven_regions_can_pause_claims_for_over_three_seconds() {
+    let mut pauses = (0..300).flat_map(|seed| pauses_after_crashes(seed).unwrap());
+    assert!(pauses.any(|it| it > 3 * SECOND));
+}
+
 /// Makes a write of 8 MB, which takes 16 s to reach the `slow` hosts.
 fn behind_a_large_write(world: &mut World, slow: &[Host], from: Host) -> Outcome {
     slow.iter().for_each(|it| world.network.narrow(*it, 500_000));

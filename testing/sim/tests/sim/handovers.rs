@@ -5,7 +5,7 @@ use meshrow_core::term::Answer;
 use meshrow_core::wire::Message;
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Pad, Upsert};
-use meshrow_sim::world::{Mode, Settings, World};
+use meshrow_sim::world::{Mode, Restore, Settings, World};
 
 use crate::claims::{leader, time_claim};
 use crate::stage::{Outcome, Stage, play, play_seed, play_with};
@@ -35,6 +35,10 @@ fn lose_leader_after_a_claim(world: &mut World, leader: Host, others: &[Host]) -
     world.reboot(leader);
     world.loses = None;
     Ok(())
+}
+
+fn without_trust() -> Settings {
+    Settings { trusts_images: false, ..Settings::default() }
 }
 
 fn is_of_a_term(message: &Message) -> bool {
@@ -129,7 +133,10 @@ fn disks_that_have_moved_are_asked_for_their_bundles() {
         for host in &others[..2] {
             world.run(5 * SECOND)?;
             let moved = world.relocate(*host);
-            world.start(moved)?;
+            world.boot(moved);
+            world.until("moved", |world| {
+                world.disk(moved).fleet_state.moved_from(world.disk(moved).member).is_some()
+            })?;
         }
         world.run(5 * SECOND)?;
         world.must_retire(others[2], member)?;
@@ -179,6 +186,65 @@ fn a_term_waits_for_the_disks_of_most_acceptors_and_says_so() {
 }
 
 #[test]
+fn a_voter_leaves_only_once_its_term_has_ended() {
+    for (size, leavers) in [(4, 1), (5, 2)] {
+        play(size, |world| {
+            let (first, others) = in_term(world)?;
+            lose_leader_after_a_claim(world, first, &others)?;
+            let requests = Vec::from_iter(others[..leavers].iter().map(|it| world.leave(*it)));
+            for request in requests {
+                let reply = world.reply_to(request)?;
+                assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
+            }
+            claims_resume(world, others[2])
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_returns_on_an_old_or_empty_disk_shows_its_last_claim() {
+    for is_empty in [false, true] {
+        play_with(3, &without_trust(), |world| {
+            let (first, others) = in_term(world)?;
+            let image = world.disk(first).clone();
+            lose_leader_after_a_claim(world, first, &others)?;
+            let shown = world.last_claim_on(first);
+            match is_empty {
+                true => world.wipe(first),
+                false => _ = world.restore(first, image, Restore::Undetected),
+            }
+            world.loses = Some(is_of_a_term);
+            world.boot(first);
+            world.run(8 * SECOND)?;
+            assert!(!world.answers(first));
+            world.loses = None;
+            world.just_until(|world| world.answers(first))?;
+            assert_eq!(world.last_claim_on(first), shown);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn voters_that_all_boot_decide_on_their_saved_claims_before_they_answer() {
+    play_with(5, &without_trust(), |world| {
+        let (first, others) = in_term(world)?;
+        let image = world.disk(first).clone();
+        lose_leader_after_a_claim(world, first, &others)?;
+        let shown = world.last_claim_on(first);
+        others.iter().for_each(|it| world.reboot(*it));
+        world.restore(first, image, Restore::Undetected);
+        [first, others[0], others[1], others[2]].into_iter().for_each(|it| world.boot(it));
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(first));
+        world.boot(others[3]);
+        world.just_until(|world| world.answers(first))?;
+        assert_eq!(world.last_claim_on(first), shown);
+        Ok(())
+    });
+}
+
+#[test]
 fn processes_that_restart_beside_a_dead_voter_resume_claims() {
     play(5, |world| {
         let (first, others) = in_term(world)?;
@@ -188,6 +254,21 @@ fn processes_that_restart_beside_a_dead_voter_resume_claims() {
             world.boot(host);
         }
         claims_resume(world, others[3])
+    });
+}
+
+/// The restarted voter needs both of the others to recover its votes, and the next term is a decree.
+#[test]
+fn known_issue_of_three_voters_one_that_restarts_beside_a_dead_one_stops_claims() {
+    play(3, |world| {
+        let (first, others) = in_term(world)?;
+        world.kill(others[0]);
+        assert!(time_claim(world, first)?.is_some());
+        world.kill(others[1]);
+        world.start(others[1])?;
+        world.run(20 * SECOND)?;
+        assert_eq!(time_claim(world, first)?, None);
+        Ok(())
     });
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use meshrow_core::ids::{HlcTimestamp, MemberId, Micros, OriginId, SECOND};
 use meshrow_core::lane::FRAME_BYTES;
 use meshrow_core::term::{
-    Answer, Bundle, Ground, Holding, Input, Kept, MAX_BUNDLE_BYTES, Message, Output, Participant,
-    Ran, Request, Run, Task, Term, keeping,
+    Answer, Bundle, Custody, Ground, Holding, Input, Kept, MAX_BUNDLE_BYTES, Message, Output,
+    Participant, Ran, Request, Run, Task, Term, keeping,
 };
 use meshrow_sim::terms::{self, Counts};
 
@@ -46,11 +46,12 @@ fn a_leaders_crash_pauses_claims_for_under_three_seconds() {
 const LEADER: Run = Run { member: MemberId(1), origin: OriginId(1) };
 const ME: Run = Run { member: MemberId(2), origin: OriginId(2) };
 
-/// A node that has applied five bundles of its term, and remembers no other. That may be broken.
-struct Fixed(Option<Term>, bool);
+/// A node that has applied five bundles of its term, and remembers no other. That may be broken. The number is
+/// its schema's.
+struct Fixed(Option<Term>, bool, u64);
 
 fn in_term(id: u64) -> Fixed {
-    Fixed(Some(Term { id: OriginId(id), leader: LEADER, acceptors: vec![LEADER] }), false)
+    Fixed(Some(Term { id: OriginId(id), leader: LEADER, acceptors: vec![LEADER] }), false, 0)
 }
 
 impl Ground for Fixed {
@@ -79,7 +80,7 @@ impl Ground for Fixed {
     }
 
     fn schema(&self) -> (u64, HlcTimestamp) {
-        Default::default()
+        (self.2, HlcTimestamp { time: self.2, origin: ME.origin })
     }
 
     fn holds(&self, _: &[HlcTimestamp]) -> bool {
@@ -87,7 +88,7 @@ impl Ground for Fixed {
     }
 
     fn clock(&self) -> Micros {
-        0
+        self.2
     }
 
     fn time(&self) -> Micros {
@@ -165,7 +166,7 @@ fn a_saved_bundle_that_could_reach_no_other_acceptor_is_forgotten() {
         let mut node =
             Participant::new(ME, Kept { bundles: vec![bundle_of(6, bytes)], runs: Vec::new() });
         let stop = Input::Message(LEADER, Message::Stop { term: term.id });
-        match &node.take(0, &Fixed(Some(term), false), stop)[..] {
+        match &node.take(0, &Fixed(Some(term), false, 0), stop)[..] {
             [Output::Send(_, Message::Stopped { holding, .. })] => !holding.tail.is_empty(),
             other => panic!("{other:?}"),
         }
@@ -197,7 +198,7 @@ fn a_reply_from_a_forgotten_term_leaves_the_outcome_unknown() {
 
 #[test]
 fn no_client_hears_of_a_broken_term_before_its_end() {
-    let ((mut node, reply), broken) = (awaiting_reply(), Fixed(in_term(7).0, true));
+    let ((mut node, reply), broken) = (awaiting_reply(), Fixed(in_term(7).0, true, 0));
     let mut outputs = handle(&mut node, 1, &broken, reply);
     outputs.extend(node.poll(2 * SECOND, &broken));
     assert!(is_unknown(&outputs), "{outputs:?}");
@@ -206,7 +207,8 @@ fn no_client_hears_of_a_broken_term_before_its_end() {
 #[test]
 fn a_broken_term_ends_without_a_tail_once_every_member_has_given_its_last_word() {
     let term = Term { id: OriginId(7), leader: ME, acceptors: vec![LEADER] };
-    let (mut node, broken) = (Participant::new(LEADER, Kept::default()), Fixed(Some(term), true));
+    let (mut node, broken) =
+        (Participant::new(LEADER, Kept::default()), Fixed(Some(term), true, 0));
     node.poll(0, &broken);
     let mut proposal_after = |from, is_final| {
         let holding = Holding { applied: 5, tail: vec![bundle(6)], is_final };
@@ -222,8 +224,53 @@ fn a_broken_term_ends_without_a_tail_once_every_member_has_given_its_last_word()
 }
 
 #[test]
+fn a_later_run_of_an_acceptor_saves_no_bundle() {
+    let mut node = Participant::new(Run { origin: OriginId(9), ..LEADER }, Kept::default());
+    let offer = Input::Message(LEADER, Message::Accept(bundle(6), Vec::new()));
+    let outputs = handle(&mut node, 0, &in_term(7), offer);
+    assert!(matches!(outputs[..], [Output::Send(_, Message::Declined { .. })]), "{outputs:?}");
+}
+
+#[test]
+fn a_read_that_has_waited_for_a_halt_follows_the_new_schema() {
+    let (mut node, term) = (Participant::new(LEADER, Kept::default()), OriginId(7));
+    let read = Request { after: Vec::new(), body: Default::default() };
+    for message in [
+        Message::Halt { term, schema: 0, time: SECOND },
+        Message::Forward { term, oldest: 1, requests: vec![(1, read)] },
+    ] {
+        node.take(0, &in_term(7), Input::Message(ME, message));
+    }
+    let changed = Fixed(in_term(7).0, false, 3);
+    let outputs = node.poll(1, &changed);
+    let [.., Output::Task(Task::Execute { stamp, .. })] = outputs[..] else {
+        panic!("{outputs:?}")
+    };
+    let ran = Ran { stamp, results: vec![Default::default()], ..Ran::default() };
+    let deps =
+        handle(&mut node, 2, &changed, Input::Ran(ran)).into_iter().find_map(|it| match it {
+            Output::Send(_, Message::Accept(bundle, _)) => Some(bundle.deps.clone()),
+            _ => None,
+        });
+    assert_eq!(deps, Some(vec![changed.schema().1]));
+}
+
+#[test]
+fn a_run_answers_for_earlier_ones_only_if_its_disk_has_all_that_they_saved() {
+    let runs = |slots: &[u64], applied| {
+        let mut custody = Custody::default();
+        custody.pass_to(OriginId(1), Vec::new(), None, |_| None);
+        custody.note_saved(&bundle(7));
+        let bundles = slots.iter().copied().map(bundle).collect();
+        custody.pass_to(OriginId(2), bundles, None, |_| applied).runs.len()
+    };
+    assert_eq!([runs(&[6, 7], Some(5)), runs(&[], Some(7)), runs(&[], Some(u64::MAX))], [1; 3]);
+    assert_eq!([runs(&[6], Some(5)), runs(&[7], Some(5)), runs(&[6, 7], None)], [0; 3]);
+}
+
+#[test]
 fn with_no_term_it_sends_nothing_and_sets_no_timer() {
     let mut node = Participant::new(LEADER, Kept::default());
-    assert!(node.poll(60 * SECOND, &Fixed(None, false)).is_empty());
+    assert!(node.poll(60 * SECOND, &Fixed(None, false, 0)).is_empty());
     assert_eq!(node.wake_at(60 * SECOND), None);
 }

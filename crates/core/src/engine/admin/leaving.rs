@@ -209,7 +209,8 @@ impl Leaving {
         refusal.into_iter().for_each(|refusal| self.end_wish(node, Err(refusal)));
     }
 
-    /// Gives up its seat, has the new voters show that they can decide, and only then gives notice.
+    /// Gives up its seat, has the new voters show that they can decide and take over its term, and only then gives
+    /// notice.
     fn approach_notice(
         &mut self,
         node: &mut Node,
@@ -223,7 +224,7 @@ impl Leaving {
         } else if std::mem::take(&mut wish.awaits_successors) {
             wish.step = Step::CallingVoters;
             consensus.catch_up(now, LEAVE, VOTE_TIME.min(wish.expires - now));
-        } else {
+        } else if !node.durable.is_acceptor(node.member) {
             self.give_notice_once_heard(node, &wish.heard);
         }
     }

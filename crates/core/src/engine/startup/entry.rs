@@ -120,6 +120,7 @@ impl Starter<'_> {
             self.approach(now.steady)
         };
         self.move_to(state);
+        self.show_state();
         if state != State::Expelled {
             self.seek_vouchers(now.steady);
         }
@@ -140,7 +141,7 @@ impl Starter<'_> {
             "only members answer"
         );
         self.node.state = state;
-        self.node.out.act(Action::State(state));
+        self.show_state();
         if matches!(state, State::Announcing | State::Ready | State::Expelled) {
             self.startup.gate = None;
             self.timers.exchange_now();
@@ -254,7 +255,7 @@ impl Starter<'_> {
         state
     }
 
-    fn note_obstacle(&mut self, obstacle: Obstacle) {
+    pub(super) fn note_obstacle(&mut self, obstacle: Obstacle) {
         if self.startup.obstacle.as_ref() != Some(&obstacle) {
             if obstacle.awaits_answers() {
                 self.timers.exchange_now();

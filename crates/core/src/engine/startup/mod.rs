@@ -8,7 +8,9 @@
 //! 3. A disk that may be an old image waits for more peers. See [`doubt`].
 //! 4. The node writes its start.
 //! 5. Such a disk then waits until its [`vouchers`] hold that start.
+//! 6. It and a new member answer clients once they have the [`claims`] that the voters had saved.
 
+mod claims;
 mod doubt;
 mod entry;
 mod gate;
@@ -19,6 +21,7 @@ mod seeds;
 mod vacancies;
 mod vouchers;
 
+use self::claims::Claims;
 use self::gate::Gate;
 use self::moved::MovedDisk;
 pub use self::obstacle::Obstacle;
@@ -35,6 +38,7 @@ use crate::engine::admin::maintenance::Maintenance;
 use crate::engine::delivery::inbox::Inbox;
 use crate::engine::node::Node;
 use crate::engine::sync::serve::Server;
+use crate::engine::terms::Terms;
 use crate::engine::timers::Timers;
 use crate::ids::{Address, MemberId, Micros};
 use crate::replica::mark::{Assurance, Mark};
@@ -50,6 +54,7 @@ pub struct Startup {
     shown_elsewhere: Option<Mark>,
     waits_for_voters: bool,
     vouchers: Vouchers,
+    claims: Claims,
     tenants: Tenants,
     is_member: bool,
     /// Whether the directory held a fleet's data when this run began.
@@ -82,6 +87,7 @@ pub struct Starter<'a> {
     pub strict: &'a mut Strict,
     pub admissions: &'a mut Admissions,
     pub maintenance: &'a mut Maintenance,
+    pub terms: &'a Terms,
 }
 
 impl Startup {
@@ -98,7 +104,9 @@ impl Startup {
         let moved = MovedDisk::new(boot);
         let is_member = fleet_state.has_started(member);
         let elsewhere = boot.shown_elsewhere.clone();
+        let is_current = is_member && assurance.covers(fleet_state) && elsewhere.is_none();
         Self {
+            claims: Claims::new(assurance, is_current),
             came_as_image: boot.saved_trust() == DiskTrust::Image,
             mark: if let Assurance::Mark(mark) = assurance { Some(mark.clone()) } else { None },
             shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(fleet_state)),

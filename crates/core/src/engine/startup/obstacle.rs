@@ -60,6 +60,10 @@ pub enum Obstacle {
         "its member last ran at {0}, so it could be a clone, and a fleet before format 4 cannot agree to a move; if the disk was moved and not cloned, start it once with --trust-disk"
     )]
     MoveTooEarly(Address),
+    #[error(
+        "it is waiting for writes to linearizable tables that voters have saved, and have yet to decide on; start any voter that is down, or an empty node under its name and address, or start this one once with --trust-disk"
+    )]
+    Claims,
 }
 
 impl Obstacle {

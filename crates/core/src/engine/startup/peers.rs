@@ -44,6 +44,7 @@ impl Starter<'_> {
             let reply = ask.map(|tag| Reply {
                 tag,
                 has_booted: self.news_of_boot(summary),
+                saved: self.terms.last_claim().filter(|_| summary.standing != Standing::Ready),
                 yours: self.node.durable.holdings_of(sender),
                 newest: self.node.durable.member(sender).and_then(|it| Some(it.started?.origin)),
                 lacks: (!summary.held.is_empty() && !self.node.clone_detector.has_refusers())
@@ -122,6 +123,7 @@ impl Starter<'_> {
             // Only a reply says whether this disk was rolled back.
             let Some(reply) = &reply else { return PeerVerdict::TooEarly };
             gate.on_reply(now, (from, sender), summary, reply);
+            self.startup.claims.on_reply(reply);
             // What only another newcomer holds may be what every member refuses.
             if summary.standing == Standing::Outsider
                 && !gate.is_friendless(now)

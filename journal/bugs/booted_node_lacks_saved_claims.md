@@ -1,0 +1,15 @@
+# A booted node lacked a claim that most voters had saved
+
+**Found by** an independent test of 0.6.0, run by a model.
+
+**How it showed.** A leader acknowledged a claim and a delete, and came back from an old image. It showed the deleted row until the term was closed. After a power cut from which one voter did not return, that was for good.
+
+**Cause.** A starting node caught up with what the voters had applied. But a claim is committed once most have saved it.
+
+**Fix.** Their answers to a starting node name the last such claim, and the node answers no client until that is applied or dropped. It could not simply wait before its start, since closing the term may need its vote. Nor can it apply the claim itself, which may yet be dropped.
+
+**Cost.** If the power fails everywhere in the middle of a claim, no node answers until every voter is back or replaced, or the operator gives `--trust-disk`.
+
+**What remains.** A node that reaches too few voters, and goes by a fresh peer, hears of no such claim. Nor does one whose process restarts during this wait.
+
+**Tests.** `a_leader_that_returns_on_an_old_or_empty_disk_shows_its_last_claim` and `voters_that_all_boot_decide_on_their_saved_claims_before_they_answer`, in the simulator.

@@ -211,6 +211,23 @@ fn an_insert_that_missed_a_delete_stays_lost_when_a_later_insert_is_undone() {
 }
 
 #[test]
+fn an_update_that_lost_to_an_earlier_edit_stays_lost_when_a_later_update_is_undone() {
+    let mut history = History::with_a_row();
+    history.with(|it| it.cut_off.insert(1));
+    history.write(1, 0, "u");
+    history.write(0, 0, "u");
+    let edited = history.with(|it| it.nodes[0].row(&[0.into()]));
+    assert_ne!(history.with(|it| it.nodes[1].row(&[0.into()])), edited);
+    // History's sample of what the node holds lags by a few writes.
+    (0..20).for_each(|_| _ = history.write(0, 2, "a"));
+    let mistake = history.write(0, 0, "u");
+    history.with(|it| it.cut_off.clear());
+    history.undo_now(0, (mistake, false), false).unwrap();
+    assert_eq!(history.with(|it| it.nodes[0].row(&[0.into()])), edited);
+    history.finish().unwrap();
+}
+
+#[test]
 fn an_undo_needs_no_history_from_before_its_target_though_nothing_has_been_pruned() {
     for (key, way) in [(0, "u"), (0, "d"), (0, "di"), (1, "i"), (3, "u"), (3, "d")] {
         for (later, writes) in [("a", 20), ("a", 21), ("a", 22), ("a", 23), ("d", 24), ("di", 25)] {

@@ -29,6 +29,14 @@ pub fn marker_of(reserved: HlcTimestamp) -> HlcTimestamp {
     HlcTimestamp { time: reserved.time - 1, ..reserved }
 }
 
+/// This node stamps every write that it has yet to commit later than this. Its clock will not do,
+/// since that may stand at a reserved stamp.
+pub fn used_time(fleet_state: &FleetState) -> Micros {
+    let clock = fleet_state.clock();
+    let is_used = fleet_state.origins().values().any(|it| it.time == clock);
+    clock.saturating_sub(Micros::from(!is_used))
+}
+
 /// All that may have reached the fleet through one member. It must not answer while it has drafted
 /// a migration, whose rows are stamped long before they commit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +128,7 @@ mod tests {
         held.apply(&marker);
         let (reserved, basis) = (latest_stamp(&marker), Basis::of(&held));
         assert!(basis.allows(&held, leader.origin, reserved));
+        assert_eq!([used_time(&held), held.clock()], [reserved.time - 1, reserved.time]);
         let stamp = HlcTimestamp { origin: held.term().unwrap().id, ..reserved };
         let (sealed, deps, rows) = Default::default();
         held.apply(&Txn::of_bundle(&Bundle { stamp, slot: 1, sealed, deps, rows }));

@@ -16,7 +16,7 @@ pub struct Args {
     /// Write the inverse. Without this, only show what it would be
     #[arg(long, short)]
     yes: bool,
-    /// Pass absent members and gaps in history, and leave out tables and columns that have been dropped
+    /// Pass absent members and gaps in history, and leave out the rows, tables and columns that cannot be undone
     #[arg(long)]
     force: bool,
     /// Pass over this many in the list of rows that are left alone

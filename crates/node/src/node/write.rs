@@ -111,7 +111,7 @@ impl Node {
 
     /// Every write that a read which begins now does not see will be stamped later than this.
     pub fn committed_time(&self) -> Micros {
-        self.0.disk.with_fleet_state(|fleet_state| fleet_state.clock())
+        self.0.disk.with_fleet_state(meshrow_core::reservation::used_time)
     }
 
     /// Where an open transaction's statements run before its commit. They write nothing there.

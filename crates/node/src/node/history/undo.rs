@@ -27,7 +27,7 @@ use crate::{Node, WriteOptions};
 pub struct UndoOptions {
     /// Whether to write the inverse, or only to say what it is.
     pub apply: bool,
-    /// Pass absent members and gaps in history, and leave out what the schema no longer has.
+    /// Pass absent members and gaps in history, and leave out what cannot be undone.
     pub force: bool,
     /// How many of the rows that are left alone to pass over in the list.
     pub skip: u64,

@@ -10,6 +10,6 @@
 
 **Test.** `a_computed_time_has_its_type_in_a_view_that_only_sqlite_can_read` in `crates/meshrow/tests/postgres/meanings.rs`.
 
-**Times among other text.** We first left out a column such as `ifnull(at, 'never')`, so on the port noon was before `2027-01-05T06:00:00Z` there, though not over HTTP. Such a column now keeps the type of its times, through subqueries too. A comparison reads as a time whatever is spelt like one, on both sides. `times_among_other_text_in_a_view_compare_as_times` shows it.
+**Times among other text.** We first left out a column such as `ifnull(at, 'never')`, so on the port noon was before `2027-01-05T06:00:00Z` there, though not over HTTP. Such a column now keeps the type of its times, through subqueries and choices too. A comparison reads as a time whatever is spelt like one, on both sides. `times_among_other_text_in_a_view_compare_as_times` shows it.
 
-**Limit.** Booleans are left out, since the normaliser takes any number for one. A function such as `coalesce` around a mixed column gives plain text.
+**Limit.** Booleans are left out, since the normaliser takes any number for one.

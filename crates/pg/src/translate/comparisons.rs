@@ -219,8 +219,13 @@ impl Translator<'_> {
         rows: impl Iterator<Item = &'e [Expr]>,
         is_compared: bool,
     ) -> Result<Vec<Vec<Term>>> {
-        let rows = rows.map(|row| self.terms(row)).collect::<Result<Vec<_>>>()?;
+        let mut rows = rows.map(|row| self.terms(row)).collect::<Result<Vec<_>>>()?;
         rows.iter().try_for_each(|row| check_width(row.len(), rows[0].len()))?;
+        if let Some((subjects, others)) = rows.split_first_mut().filter(|_| is_compared) {
+            for (at, subject) in subjects.iter_mut().enumerate() {
+                self.read_alike(subject, others.iter_mut().map(|row| &mut row[at]))?;
+            }
+        }
         let kind = |at: usize| common_kind(rows.iter().map(|row| row[at].kind));
         let kinds = (0..rows[0].len()).map(kind).collect::<Result<Vec<_>>>()?;
         let first = rows[0].clone();

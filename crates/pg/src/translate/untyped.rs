@@ -9,7 +9,11 @@ use crate::types::Type;
 impl Translator<'_> {
     /// Where a `column` has times or UUIDs among other text, it reads as such whatever is spelt like one,
     /// both in that column and in the text that it is compared with.
-    pub(super) fn read_alike(&mut self, column: &mut Term, values: &mut [Term]) -> Result<()> {
+    pub(super) fn read_alike<'t>(
+        &mut self,
+        column: &mut Term,
+        values: impl IntoIterator<Item = &'t mut Term>,
+    ) -> Result<()> {
         // The schema's own rules convert the constants of a view.
         let Some(kind) = column.among.filter(|_| !self.is_stored) else { return Ok(()) };
         let read = |it: &Term| format!("pg_regular_if_valid({}, {})", it.sql, kind.oid());
@@ -20,7 +24,7 @@ impl Translator<'_> {
                     .is_none_or(|text| meshrow_values::normalise(&text.into(), kind).is_ok())
                 && it.sql != "NULL"
         };
-        for value in values.iter_mut().filter(is_given) {
+        for value in values.into_iter().filter(is_given) {
             *value = self.coerce(value.clone(), Type::Text)?;
             value.sql = read(value);
             if value.text().is_some() {
@@ -34,8 +38,8 @@ impl Translator<'_> {
     }
 
     pub(super) fn read_both_alike(&mut self, left: &mut Term, right: &mut Term) -> Result<()> {
-        self.read_alike(left, std::slice::from_mut(right))?;
-        self.read_alike(right, std::slice::from_mut(left))
+        self.read_alike(left, [&mut *right])?;
+        self.read_alike(right, [left])
     }
 }
 

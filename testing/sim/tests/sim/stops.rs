@@ -160,11 +160,10 @@ fn nodes_that_stop_together_do_not_vouch_for_a_write_that_most_voters_lack() {
 #[test]
 fn a_peer_that_is_emptied_after_it_has_confirmed_is_no_longer_a_copy() {
     play(3, |world| {
-        // So the first waits a while for a spare copy.
         world.isolate(&[2]);
         world.commit(0, Upsert(1, 7))?;
         world.settings.transfer = 60 * SECOND;
-        let mut wipe_at = Some(world.now() + 500 * MILLI);
+        let mut wipe_at = Some(world.now() + 60 * MILLI);
         let spared = world.stop(&[(0, 0), (2, SECOND)], |world, _| {
             if wipe_at.take_if(|at| world.now() >= *at).is_some() {
                 assert!(world.holders(7).contains(&1));

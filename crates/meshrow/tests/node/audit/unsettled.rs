@@ -28,10 +28,11 @@ fn a_node_that_lacks_a_write_to_its_wrong_row_has_not_taken_the_chosen_rows() {
     await_refusals(&fleet, &[2]);
     // The update reaches that node only behind the load.
     let at = fleet.node("n2").unwrap().region;
-    fleet.bottleneck(Bottleneck { at, mbit: 10.0, ..Bottleneck::default() }).unwrap();
-    node.write(&format!("{} INSERT INTO other SELECT i, randomblob(10000) FROM n", numbers(600)))
+    fleet.bottleneck(Bottleneck { at, mbit: 20.0, ..Bottleneck::default() }).unwrap();
+    node.write(&format!("{} INSERT INTO other SELECT i, randomblob(10000) FROM n", numbers(2000)))
         .ok();
     node.write("UPDATE items SET n = 1").ok();
+    assert_eq!(fleet.n(2).rows("SELECT count(*) FROM other"), json!([[0]]), "it is not behind");
     let first = choose(&node, "n0");
     if first["complete"] == false {
         assert!(refuses(&fleet.n(2)), "{first}");

@@ -39,6 +39,6 @@ pub use sql::sandbox::timed_out;
 pub use sql::schema::{SCHEMA_CHANGED, Schema, Statements};
 pub use sql::script::{Borrower, Input, Line, Record, Script, Seen, Step};
 pub use sql::turn::Rivals;
-pub use workspace::passing::{Amended, Passing, ShadowMaker, SlowWrite};
+pub use workspace::passing::{Amended, Hold, Holds, Passing, ShadowMaker, SlowWrite};
 pub use workspace::sequencer::{Claimed, Keys, Live, Lives, Sequencer, claimed};
 pub use workspace::{Memo, Rehearsal, Rehearsals, Workspace};

@@ -42,11 +42,11 @@ use meshrow_file::{durable, file, integrity, pager, shadows};
 pub use meshrow_sql::{
     Amended, Borrower, CHECK_ONLY, Caller, ChangedKeys, Claimed, Collected, Column, Commit,
     Connected, Decision, Describer, Description, Evaluation, Evaluators, Feed, Follower, Forwarded,
-    Grants, Input, KeyedTable, Keys, Limits, Line, Live, Lives, Local, MAX_FORWARDED_BYTES,
-    MAX_STATEMENT_BYTES, MEMBERS_TABLE, MemberRow, Memo, Moment, Need, OldRow, OldRows, Passing,
-    Pin, Readers, Record, Rehearsal, Rehearsals, Request, Rivals, Role, Route, Routing, RowSink,
-    SCHEMA_CHANGED, Schema, Script, Seen, Sequencer, ShadowMaker, SlowWrite, Statements, Step,
-    Tables, Touch, Workspace, check_leases, claimed, judge_leases_by, members,
+    Grants, Hold, Holds, Input, KeyedTable, Keys, Limits, Line, Live, Lives, Local,
+    MAX_FORWARDED_BYTES, MAX_STATEMENT_BYTES, MEMBERS_TABLE, MemberRow, Memo, Moment, Need, OldRow,
+    OldRows, Passing, Pin, Readers, Record, Rehearsal, Rehearsals, Request, Rivals, Role, Route,
+    Routing, RowSink, SCHEMA_CHANGED, Schema, Script, Seen, Sequencer, ShadowMaker, SlowWrite,
+    Statements, Step, Tables, Touch, Workspace, check_leases, claimed, judge_leases_by, members,
     only_the_leader_writes, pin_members, refused, set_members, timed_out,
 };
 use meshrow_sql::{read, sql, workspace};

@@ -3,6 +3,7 @@
 pub(crate) mod aside;
 pub(crate) mod barricade;
 pub(crate) mod blind;
+pub(crate) mod held;
 pub(crate) mod migration;
 pub(crate) mod replies;
 pub(crate) mod shown;

@@ -37,6 +37,7 @@ pub struct Shared {
     pub db_path: PathBuf,
     pub options: Options,
     pub feed: meshrow_store::Feed,
+    pub holds: meshrow_store::Holds,
     pub history: Arc<History>,
     /// Present while the directory is open.
     pub log: Mutex<Option<meshrow_log::Reader>>,
@@ -111,6 +112,7 @@ impl Shared {
             db_path,
             options,
             feed: Default::default(),
+            holds: Default::default(),
             queue: Mutex::default(),
             wake: Condvar::new(),
             backlog_at: AtomicU64::new(0),

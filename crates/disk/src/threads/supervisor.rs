@@ -132,6 +132,7 @@ fn serve(
     let Recovered { mut replica, member, new_member, warning, rebuilding } = recovered;
     replica.log.keep_spare_in(dir.path().join(SPARE_LOG));
     replica.db.report_to(shared.feed.clone());
+    replica.db.heed_holds(shared.holds.clone());
     let (origin, vote) = (OriginId(random_id()?), vote::load(dir, member)?);
     let assurance = shared.shown.mark.lock().begin(dir, member, origin, &replica.fleet_state);
     let ((errands, for_server), (snapshots, for_snapshots)) = (mpsc::channel(), mpsc::channel());

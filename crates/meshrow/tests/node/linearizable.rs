@@ -1,5 +1,6 @@
 //! Linearizable tables on real processes.
 
+mod mixed;
 mod sizes;
 
 use std::io::{BufRead, BufReader};

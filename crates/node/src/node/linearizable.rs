@@ -7,6 +7,7 @@ use bytes::Bytes;
 use meshrow_api::{ApiError, Code};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, OriginId};
+use meshrow_core::rows::TableId;
 use meshrow_core::term::{self, Answer};
 use meshrow_disk::{Found, Written, time_of_key};
 use meshrow_store::{Caller, Decision, Forwarded, Request, SCHEMA_CHANGED, Schema};
@@ -14,7 +15,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::cancel::Cancel;
-use super::{Node, WriteOptions};
+use super::normalise::is_long;
+use super::{Node, WriteOptions, aside_if};
 use crate::follower;
 use crate::gate::Gate;
 
@@ -35,14 +37,16 @@ impl Default for Waiting {
 #[derive(Clone, Default)]
 pub(crate) struct ClaimId(pub Arc<OnceLock<(OriginId, u64)>>);
 
-/// A request that the engine has taken. Dropping it withdraws it. If that comes too late, it keeps its room until it
-/// is answered, and its caller pays for its rows all the same.
+/// A request that the engine has taken. Dropping it withdraws it. If that comes too late, it keeps its room and its
+/// tables until it is answered, and its caller pays for its rows all the same.
 struct Claim<'a> {
     node: &'a Node,
     caller: &'a Caller,
     id: ClaimId,
     /// Until the answer has come.
     due: Option<(oneshot::Receiver<Answer>, OwnedSemaphorePermit)>,
+    /// Its hold on plain tables.
+    held: Option<Box<dyn Send>>,
 }
 
 impl Claim<'_> {
@@ -75,9 +79,10 @@ impl Drop for Claim<'_> {
         let Some((answer, room)) = self.due.take() else { return };
         let (engine, caller, id) =
             (self.node.0.engine.clone(), self.caller.clone(), self.id.clone());
+        let held = self.held.take();
         let settle = async move {
             engine.withdraw(id).await;
-            drop((answer.await.map(|it| paid_for(it, &caller)), room));
+            drop((answer.await.map(|it| paid_for(it, &caller)), room, held));
         };
         // There is none once the process is ending.
         drop(Handle::try_current().map(|runtime| runtime.spawn(settle)));
@@ -91,6 +96,20 @@ fn paid_for(answer: Answer, caller: &Caller) -> Result<Decision, ApiError> {
         Answer::NoMajority => Err(not_written()),
         Answer::Unknown => Err(undecided()),
     }
+}
+
+/// The plain tables that a transaction uses, if it writes any of them.
+fn tables_to_hold(request: &Request, schema: &Schema) -> Result<Vec<TableId>, ApiError> {
+    let (mut tables, mut writes_any) = (Vec::new(), false);
+    let plain = |name: &String| schema.catalog().table(name).filter(|it| !it.is_linearizable());
+    for sql in request.sql() {
+        let footprint = schema.routing().footprint(sql)?;
+        writes_any |= footprint.written.as_ref().and_then(plain).is_some();
+        tables.extend(footprint.tables.iter().filter_map(plain).map(|it| it.id));
+    }
+    tables.sort_unstable();
+    tables.dedup();
+    Ok(if writes_any { tables } else { Vec::new() })
 }
 
 fn not_written() -> ApiError {
@@ -175,7 +194,8 @@ impl Node {
         let key = idempotency_key.as_deref();
         let is_script = matches!(request, Request::Script(_));
         let has_looked = matches!(request, Request::Script(it) if it.has_looked);
-        let forwarded = Forwarded::new(request, key.map(|key| (key, time_of_key(key))), schema)?;
+        let (key, is_slow) = (key.map(|key| (key, time_of_key(key))), is_long(request.sql()));
+        let forwarded = aside_if(is_slow, || Forwarded::new(request, key, schema))?;
 
         // It must find no older plain rows than a read on this node would. The leader's position then covers all that
         // the client has seen. Otherwise this node's must, since a token has room for only one.
@@ -187,10 +207,17 @@ impl Node {
             true => Vec::new(),
             false => self.0.disk.with_fleet_state(causes).ok_or_else(|| self.not_ready())?.concat(),
         };
+        let mut held = None;
         if forwarded.is_mixed() {
+            let tables = aside_if(is_slow, || tables_to_hold(request, schema))?;
+            if !tables.is_empty() {
+                held =
+                    Some(Box::new(cancel.within(*timeout, self.0.disk.hold(tables)).await??) as _);
+            }
             after.extend(self.0.disk.shown_frontier());
         }
         let mut claim = self.forward(term::Request { after, body: forwarded.encode()? }, caller)?;
+        claim.held = held;
         let mut decision = match cancel.within(*timeout, claim.decision()).await {
             Ok(decision) => decision?,
             Err(_) if !self.0.engine.withdraw(claim.id.clone()).await => return Err(undecided()),
@@ -217,6 +244,6 @@ impl Node {
             ApiError::new(Code::Overloaded, error)
         })?;
         let (id, answer) = self.0.engine.claim(request);
-        Ok(Claim { node: self, caller, id, due: Some((answer, room)) })
+        Ok(Claim { node: self, caller, id, due: Some((answer, room)), held: None })
     }
 }

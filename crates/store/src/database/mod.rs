@@ -63,7 +63,7 @@ use crate::sql::sandbox::Sandbox;
 use crate::sql::turn::Rivals;
 use crate::versions::{self, Versions};
 use crate::workspace::passing::Passings;
-use crate::{Error, Limits, Local, Passing, Result, Schema, file};
+use crate::{Error, Holds, Limits, Local, Passing, Result, Schema, file};
 
 /// A transaction of this many rows may have neighbouring keys, and gains by sorting its changes to indexes.
 const MANY_ROWS: Threshold<usize> = threshold::Path::Sorting.at(64, 2);
@@ -395,6 +395,11 @@ impl Database {
         self.passing.add(passing);
     }
 
+    /// Makes those that change a table which a claim holds fail in the same way.
+    pub fn heed_holds(&mut self, holds: Holds) {
+        self.passing.1 = holds;
+    }
+
     /// A refusal for what the rows hold is an outcome too, which no slow write may contradict afterwards. So it
     /// becomes [`Error::Blocked`] unless a write with no effects could pass.
     pub fn admit_refusal(&self, error: Error) -> Error {
@@ -491,6 +496,7 @@ impl Database {
             Ok(Local { rows, .. }) => self
                 .replica
                 .check_alone(rows, request.and_then(Request::alone_since))
+                .and_then(|()| self.passing.1.admit(rows))
                 .and_then(|()| self.passing.admit(rows, &self.catalog))
                 .map(|()| results),
             Err(_) => Ok(results),

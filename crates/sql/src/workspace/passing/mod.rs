@@ -12,6 +12,7 @@
 //! [with it](news), and passes only if those could too.
 
 mod access;
+mod holds;
 mod judge;
 mod news;
 mod plan;
@@ -24,7 +25,9 @@ mod slow;
 mod splice;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meshrow_core::rows::{TableId, Value};
@@ -33,6 +36,7 @@ use meshrow_schema::Catalog;
 use parking_lot::Mutex;
 
 pub(crate) use self::access::Access;
+pub use self::holds::{Hold, Holds};
 use self::judge::{Judge, Pass};
 pub(crate) use self::restrict::replay;
 pub use self::slow::{ShadowMaker, SlowWrite};
@@ -43,12 +47,15 @@ use crate::{Error, Result, SCHEMA_CHANGED, timed_out};
 /// Past this many rows to do again, which take about 30 MB, passers wait.
 const MAX_TO_REDO: usize = 100_000;
 
+/// How often a slow write looks whether the claims before it have ended.
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
 /// Rows by their encoded keys.
 type Keys = BTreeMap<Vec<u8>, (TableId, Vec<Value>)>;
 
 /// What one slow write shares with the writer.
 #[derive(Default)]
-pub struct Passing(Mutex<Phase>, OnceLock<()>);
+pub struct Passing(Mutex<Phase>, Mutex<Option<Hold>>);
 
 #[derive(Default)]
 enum Phase {
@@ -69,10 +76,21 @@ impl Passing {
     /// Call it when the slow write has been given up, or is the writer's next.
     pub fn end(&self) {
         *self.0.lock() = Phase::Over;
+        self.1.lock().take();
     }
 
     fn is_heeded(&self) -> bool {
-        self.1.get().is_some()
+        self.1.lock().is_some()
+    }
+
+    /// Waits until no claim of this node's uses these tables, or the slow write has been given up.
+    fn await_tables(&self, tables: Vec<TableId>) {
+        self.1.lock().iter().for_each(|hold| hold.turn_to(tables.clone()));
+        let must_wait =
+            || self.1.lock().as_ref().is_some_and(|it| it.poll(Waker::noop()).is_pending());
+        while must_wait() {
+            std::thread::sleep(LOOK_EVERY);
+        }
     }
 
     fn is_over(&self) -> bool {
@@ -97,13 +115,13 @@ impl Passing {
     }
 }
 
-/// The slow writes that the writer heeds.
+/// The slow writes that the writer heeds, and the claims.
 #[derive(Default)]
-pub struct Passings(Vec<Arc<Passing>>);
+pub struct Passings(Vec<Arc<Passing>>, pub Holds);
 
 impl Passings {
     pub fn add(&mut self, passing: Arc<Passing>) {
-        passing.1.get_or_init(|| ());
+        *passing.1.lock() = Some(self.1.for_slow_write());
         self.0.retain(|it| !it.is_over());
         self.0.push(passing);
     }

@@ -1,0 +1,150 @@
+//! Keeps a node's transactions serial while one of them writes plain rows on the leader of the linearizable tables.
+//!
+//! Such a *claim* can redo nothing, so it holds its plain tables until its node shows it. The node's writes to those
+//! wait meanwhile. A claim and a slow write that use one table go in the order in which they came.
+
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use meshrow_core::rows::{EffectReader, TableId};
+use parking_lot::Mutex;
+
+use crate::{Error, Result};
+
+/// Clones share one line.
+#[derive(Clone, Default)]
+pub struct Holds(Arc<Mutex<Line>>);
+
+#[derive(Default)]
+struct Line {
+    /// In order of arrival.
+    places: Vec<Place>,
+    count: u64,
+}
+
+struct Place {
+    number: u64,
+    tables: Vec<TableId>,
+    state: State,
+    waker: Option<Waker>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    SlowWrite,
+    /// The rest are a claim's.
+    Waiting,
+    Granted,
+    /// It has made a write wait, so later claims wait too.
+    Awaited,
+    /// It is over, and later claims wait until those writes have had their turn.
+    Yielding,
+}
+
+impl Place {
+    fn waits_for(&self, other: &Self) -> bool {
+        let is_earlier = other.number < self.number;
+        let is_in_the_way = match (self.state, other.state) {
+            (State::SlowWrite, State::SlowWrite | State::Yielding) => false,
+            (State::SlowWrite, State::Granted | State::Awaited) => true,
+            (State::SlowWrite, State::Waiting) => is_earlier,
+            (_, State::SlowWrite | State::Awaited | State::Yielding) => is_earlier,
+            (_, State::Waiting | State::Granted) => false,
+        };
+        is_in_the_way && other.tables.iter().any(|table| self.tables.contains(table))
+    }
+}
+
+/// A place in the line. Dropping it gives that up.
+pub struct Hold {
+    holds: Holds,
+    number: u64,
+}
+
+impl Holds {
+    pub fn for_claim(&self, tables: Vec<TableId>) -> Hold {
+        self.join(tables, State::Waiting)
+    }
+
+    pub(super) fn for_slow_write(&self) -> Hold {
+        self.join(Vec::new(), State::SlowWrite)
+    }
+
+    fn join(&self, tables: Vec<TableId>, state: State) -> Hold {
+        let Line { places, count } = &mut *self.0.lock();
+        *count += 1;
+        places.push(Place { number: *count, tables, state, waker: None });
+        Hold { holds: self.clone(), number: *count }
+    }
+
+    /// Fails with [`Error::Blocked`] if a claim holds a table that these effects change.
+    pub fn admit(&self, rows: &[u8]) -> Result<()> {
+        let holds = |it: &Place| matches!(it.state, State::Granted | State::Awaited);
+        let places = &mut self.0.lock().places;
+        if !places.iter().any(holds) {
+            return Ok(());
+        }
+        let (mut effects, mut last, mut outcome) = (EffectReader::new(rows), None, Ok(()));
+        while let Some(effect) = effects.read()? {
+            if last.replace(effect.table) == Some(effect.table) {
+                continue;
+            }
+            for place in
+                places.iter_mut().filter(|it| holds(it) && it.tables.contains(&effect.table))
+            {
+                (place.state, outcome) = (State::Awaited, Err(Error::Blocked));
+            }
+        }
+        outcome
+    }
+}
+
+impl Hold {
+    /// Is ready once its turn has come. A write that the writer has admitted before that may have yet to commit.
+    pub fn poll(&self, waker: &Waker) -> Poll<()> {
+        self.with(|places, at| {
+            if places.iter().any(|other| places[at].waits_for(other)) {
+                places[at].waker = Some(waker.clone());
+                return Poll::Pending;
+            }
+            if places[at].state == State::Waiting {
+                places[at].state = State::Granted;
+            }
+            Poll::Ready(())
+        })
+    }
+
+    /// A slow write names its tables once it knows them. It keeps its place when it starts again.
+    pub(super) fn turn_to(&self, tables: Vec<TableId>) {
+        self.with(|places, at| {
+            places[at].tables = tables;
+            wake(places);
+        });
+    }
+
+    /// Lets writes change its tables again, and says whether any has waited for that.
+    pub fn yield_to_writes(&self) -> bool {
+        self.with(|places, at| {
+            std::mem::replace(&mut places[at].state, State::Yielding) == State::Awaited
+        })
+    }
+
+    fn with<T>(&self, look: impl FnOnce(&mut Vec<Place>, usize) -> T) -> T {
+        let places = &mut self.holds.0.lock().places;
+        let at = places.binary_search_by_key(&self.number, |it| it.number);
+        look(places, at.expect("a hold has its place until it is dropped"))
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.with(|places, at| {
+            places.remove(at);
+            wake(places);
+        });
+    }
+}
+
+fn wake(places: &mut [Place]) {
+    places.iter_mut().filter_map(|it| it.waker.take()).for_each(Waker::wake);
+}

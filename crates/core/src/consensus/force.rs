@@ -9,6 +9,10 @@ use crate::ids::{Address, MemberId, Micros};
 /// The shortest timeout with which [`Consensus::force`] has room to finish another's value first.
 pub const FORCE_TIMEOUT: Micros = 5 * attempt::SURVEY;
 
+/// Follows any advice to use force, since a slow member and a lost one look alike.
+pub const FORCE_RISK: &str =
+    "If they still run, force can fork the fleet, and lose acknowledged writes";
+
 impl Consensus {
     /// Passes a decree with the voters that are left, when most are gone for good. The decree
     /// should unseat those. It is refused while a majority answers, and it first waits for any

@@ -32,7 +32,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use choose::{Candidate, Presence, desired_voters};
 pub use doubt::Doubt;
-pub use force::FORCE_TIMEOUT;
+pub use force::{FORCE_RISK, FORCE_TIMEOUT};
 pub use message::{Message, Vote};
 pub use refusal::Refusal;
 pub use requests::Condition;

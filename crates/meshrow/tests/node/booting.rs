@@ -54,7 +54,8 @@ fn two_voters_of_three_wait_after_a_power_cut_and_say_what_lets_them_go_on() {
     fleet.converge();
     cut_power(&fleet, 0..3);
     launch(&fleet, "n0,n1");
-    for advice in ["(silent: n2)", "--trust-disk", "meshrow member retire LOST_VOTER --force"] {
+    let force = "meshrow member retire LOST_VOTER --force`. If they still run, force can fork";
+    for advice in ["(silent: n2); first check the network", "--trust-disk", force] {
         (0..2).for_each(|index| await_reason(&fleet.n(index), advice));
     }
     fleet.kill("n0,n1").unwrap();

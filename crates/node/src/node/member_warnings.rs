@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use std::borrow::Borrow;
+
+use meshrow_core::consensus::FORCE_RISK;
 use meshrow_core::engine::Status;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{MemberId, SECOND};
@@ -34,6 +37,15 @@ fn retire_as_lost(ids: &[MemberId]) -> String {
     format!("`meshrow member retire {} --disk-lost`", ids.join(" "))
 }
 
+/// The one way to advise force against members that are merely silent.
+pub(super) fn last_resort(members: &[impl Borrow<str>]) -> String {
+    format!(
+        "first check the network and their load. Only if they have been destroyed, run \
+         `meshrow member retire {} --force` on a member. {FORCE_RISK}",
+        members.join(" ")
+    )
+}
+
 pub(super) fn of_voters(fleet_state: &FleetState, status: &Status, limits: Limits) -> Vec<String> {
     let missing = names(fleet_state, &status.missing_voters);
     let voters = fleet_state.voters();
@@ -43,7 +55,7 @@ pub(super) fn of_voters(fleet_state: &FleetState, status: &Status, limits: Limit
     let stuck = (!missing.is_empty()).then(|| {
         let remedy = match are_most {
             true => "this node may be the one that is cut off, so check the network and their status. If they have been destroyed, follow \"When most voters are gone for good\" in the manual".into(),
-            false => format!("if those are gone for good, run `meshrow member retire {} --force` on a member", missing.join(" ")),
+            false => last_resort(&missing),
         };
         format!(
             "no majority of the voters can be reached (missing: {}), so joins, schema changes and pruning wait; {remedy}",
@@ -59,9 +71,9 @@ pub(super) fn of_voters(fleet_state: &FleetState, status: &Status, limits: Limit
     let doubted = names(fleet_state, &status.doubted_voters);
     let doubted = (!doubted.is_empty()).then(|| {
         format!(
-            "this node counts as stale, since voters that were unseated by force may still be running ({}); if they are gone for good, run `meshrow member retire {} --force`",
+            "this node counts as stale, since voters that were unseated by force may still be running ({}); {}",
             doubted.join(", "),
-            doubted.join(" ")
+            last_resort(&doubted)
         )
     });
     [stuck, at_risk, doubted].into_iter().flatten().collect()

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, Retired};
-use meshrow_core::consensus::{FORCE_TIMEOUT, Refusal};
+use meshrow_core::consensus::{FORCE_RISK, FORCE_TIMEOUT, Refusal};
 use meshrow_core::control::Decree;
 use meshrow_core::engine::MAX_CALLED;
 use meshrow_core::fleet_state::{FleetState, Member};
@@ -254,7 +254,7 @@ fn in_transit(name: &str) -> ApiError {
 /// A running member may acknowledge a write at any moment, and a retirement would strand it.
 fn still_running(name: &str) -> ApiError {
     let message = format!(
-        "nothing changed: {name} is running, and would lose its last writes. Stop it first, or use --force"
+        "nothing changed: {name} is running, and would lose its last writes. Stop it first"
     );
     ApiError::new(Code::Conflict, message)
 }
@@ -267,7 +267,7 @@ fn unheard(fleet_state: &FleetState, gone: &[MemberId], silent: &[MemberId]) -> 
     let message = format!(
         "nothing changed: these members were not named, and are silent: {}. They may hold the only copies of \
          a schema change and of the writes after it. Start those that still exist, and try again. If all \
-         are gone for good, run `meshrow member retire {} --force`",
+         have been destroyed, run `meshrow member retire {} --force`. {FORCE_RISK}",
         names.join(", "),
         ids.join(" ")
     );

@@ -29,7 +29,7 @@ pub enum Obstacle {
     #[error("it is checking that its member is not still running at {0}")]
     Moved(Address),
     #[error(
-        "it is waiting for a majority of the voters to admit it; if most of them are gone for good, run `meshrow member retire LOST_VOTER --force` on a member"
+        "it is waiting for a majority of the voters to admit it; if that lasts, check the network, their load and a member's status"
     )]
     Unadmitted,
     #[error("it is waiting to hear what a majority of the voters hold (silent: {})", .0.join(", "))]
@@ -37,7 +37,7 @@ pub enum Obstacle {
     #[error("it is waiting to hear what the peers of its region hold")]
     Neighbours,
     #[error(
-        "its disk could be an old image, so it is waiting for most voters, or a member that is in touch with them, to vouch for it (silent: {}); if they are gone for good, start an empty node under each one's name and address, or start it once with --trust-disk, like every voter that waits, and run `meshrow member retire LOST_VOTER --force`", .0.join(", ")
+        "its disk could be an old image, so it is waiting for most voters, or a member that is in touch with them, to vouch for it (silent: {}); first check the network and their load. If this disk is surely no image, starting it once with --trust-disk lets it answer without them. Only if they have been destroyed, start an empty node under each one's name and address, or use --trust-disk on every voter that waits and run `meshrow member retire LOST_VOTER --force`. {}", .0.join(", "), crate::consensus::FORCE_RISK
     )]
     Unvouched(Vec<String>),
     #[error(

@@ -16,7 +16,7 @@ use crate::{
     model::{Fate, Holder, Model, Txn},
 };
 
-const BOOTED: &str = "it has yet to hear from every member since its machine booted";
+const BOOTED: &str = "its machine booted";
 
 pub fn check(model: &Model, finding: &mut Finding) {
     let timeline = &model.timeline;
@@ -93,7 +93,7 @@ fn check_refusals(model: &Model, finding: &mut Finding) {
             .reply
             .as_ref()
             .is_err_and(|failure| matches!(failure.code(), "constraint" | "conflict"));
-        // The manual lets a node that has booted refuse an older key, until every member has reported.
+        // The manual lets a node that has booted refuse an older key.
         // A write that survived the power cut has kept its key too.
         let is_since = |it: &&Fault| txn.sent < it.done && it.done < last.done;
         let mut since = model.timeline.faults_of(txn.node).filter(is_since);

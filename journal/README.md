@@ -67,7 +67,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | Question | Entries |
 |---|---|
 | How do voters agree? | [Decrees](decrees.md) |
-| How does a claim get one winner? | [Linearizable tables](linearizable.md) |
+| How does a claim get one winner? | [Linearizable tables](linearizable.md), [Terms and decrees](terms-and-decrees.md), [Frame bounds](frame-bounds.md), [One write path](one-write-path.md), [Footprints](footprints.md), [One judge of keys](one-judge-of-keys.md), [Unique keys](unique-keys.md) |
 | How does a machine read without being a member? | [Followers](followers.md) |
 | How do members come and go? | [Admission](admission.md), [Eviction](eviction.md), [Churn](churn.md) |
 | What if a disk was rolled back or cloned? | [Doubles](doubles.md), [Starting](starting.md) |
@@ -78,14 +78,14 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 |---|---|
 | What survives a power cut? | [Durability](durability.md), [Log](log.md) |
 | How can other programs read the file? | [File safety](file-safety.md), [Second names](second-names.md) |
-| What if the disk is damaged, full or slow? | [Damage](damage.md), [Audit](audit.md), [Disk use](disk-use.md), [Capped disk](capped-disk.md) |
+| What if the disk is damaged, full or slow? | [Damage](damage.md), [Audit](audit.md), [Disk use](disk-use.md), [Capped disk](capped-disk.md), [Keeping evidence](keeping-evidence.md) |
 | What if the file is larger than memory? | [Cold files](cold-files.md) |
 | What does a peer's row cost? | [Versions](versions.md), [Write path](write-path.md), [Writer](writer.md), [Page editor](page-editor.md), [Applier](applier.md), [Burst](burst.md), [Signposts](signposts.md), [Sustained rate](sustained-rate.md), [Last tenth](last-tenth.md), [Publisher](publisher.md), [Storm](storm.md), [Lanes](lanes.md) |
 | What does a node's own row cost? | [Origin](origin.md), [By key](by-key.md), [Commit cost](commit-cost.md), [Own writes](own-writes.md), [Expressions by key](expressions-by-key.md), [Evaluation](evaluation.md), [Real rates](real-rates.md), [Long runs](long-runs.md) |
 | How does an import know what a file means? | [Two readings](two-readings.md) |
 | How long does a load take? | [Loading](loading.md) |
 | How do everyday statements and files fare? | [Daily use](daily-use.md) |
-| How do small writes pass large ones? | [Slow statements](slow-statements.md), [Passing](passing.md), [Large work](large-work.md), [Waits](waits.md), [Previews](previews.md) |
+| How do small writes pass large ones? | [Slow statements](slow-statements.md), [Passing](passing.md), [Large work](large-work.md), [Waits](waits.md), [Previews](previews.md), [Passing beside peers](passing-beside-peers.md) |
 
 ### Clients
 
@@ -97,9 +97,9 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | How do PostgreSQL clients work? | [Transactions](postgres-transactions.md), [Running once](running-once.md), [Dialect](postgres-dialect.md), [One translator](one-translator.md), [SQLite's own faults](sqlite-faults.md), [Ignored clauses](ignored-clauses.md), [Tools](tools.md) |
 | How do live queries work? | [Live queries](live-queries.md), [Incremental subscriptions](incremental-subscriptions.md), [Many subscriptions](many-subscriptions.md) |
 | What do thousands of tables or of strict writes cost? | [Many tables](many-tables.md), [Waiting strict writes](waiting-strict-writes.md) |
-| How do rows become files and names? | [Templates and DNS](templates-and-dns.md) |
+| How do rows become files and names? | [Templates and DNS](templates-and-dns.md), [Exact files](exact-files.md), [A guard for commands](command-guard.md) |
 | How do rows go by themselves? | [Leases and expiry](leases.md) |
-| How do undo and dumps work? | [History](history.md), [Undo](undo.md), [Dumps](dumps.md) |
+| How do undo and dumps work? | [History](history.md), [Undo](undo.md), [Dumps](dumps.md), [Undo keeps what stands](undo-keeps-what-stands.md) |
 | How does an operator see trouble? | [Verdict](verdict.md), [Monitoring](monitoring.md), [Who lags](who-lags.md), [Bursts on 900 nodes](bursts-at-900.md), [3,000 members](three-thousand.md) |
 
 ### Testing and measuring

@@ -6,7 +6,7 @@
 
 Independent tests lost confirmed writes on two nodes with no fault: to [an insert](bugs/slow_insert_wipes_own_nodes_update.md), [a delete](bugs/slow_delete_takes_row_found_kept.md) and [a new column](bugs/slow_move_loses_write_to_new_column.md). The test of serial results had peers' writes, but after any that the slow write might use, it checked only that the nodes agreed.
 
-It now gives such a write its place in the order whenever a small write has come after it. With the old code, 5 of its first 12 seeds fail.
+It now gives such a write its place in the order whenever a small write has come after it. With the old code, 5 of its first 12 seeds fail. By hand, a slow `COPY` and the commits of PostgreSQL's blocks lost a confirmed update in 4 of 9 tries on 0.6.0, and in none with the change.
 
 ## Options
 

@@ -160,6 +160,10 @@ impl<'a> World<'a> {
                 // After the first, it has most likely just made its shadow.
                 if number > 0 && self.rng.u8(..4) > 0 {
                     self.change_column();
+                    // A passer would now make it start again, and its rounds would never meet the change.
+                    if self.is_crowded && self.rng.bool() {
+                        continue;
+                    }
                 }
                 if self.is_crowded && self.sent.iter().all(|it| it.outcome.is_finished()) {
                     match self.rng.u8(..4) {

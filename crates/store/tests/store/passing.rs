@@ -10,8 +10,8 @@ use meshrow_core::ids::{FleetId, MemberId};
 use meshrow_core::{author::Author, control::MemberInfo};
 use meshrow_model::{Params, Statement};
 use meshrow_store::{
-    Error, Limits, Line, Local, OldRows, Passing, Pin, Request, Script, Seen, SlowWrite, Step,
-    Workspace,
+    Database, Error, Limits, Line, Local, OldRows, Passing, Pin, Request, Script, Seen, SlowWrite,
+    Step, Workspace,
 };
 use rusqlite::Connection;
 
@@ -424,6 +424,24 @@ fn a_slow_write_with_quick_statements_outlasts_a_new_column() {
     let slow = "INSERT INTO t (k) VALUES (9 + 0 * length(zeroblob(2000000)))";
     origin.write_slowly(&request(&[slow, count]), meanwhile).unwrap();
     assert_eq!(origin.node.rows("t WHERE k IN (4, 9)"), ["4 5 7 6 5", "9 NULL NULL NULL 5"]);
+}
+
+/// A round has the shadow take back its first run's rows, whose values would land in the wrong columns.
+#[test]
+fn a_shadow_takes_back_no_row_from_a_table_that_has_been_altered_since() {
+    let [mut node] = fleet("CREATE TABLE w (k INTEGER PRIMARY KEY, a, b)");
+    node.write(1, &["INSERT INTO w VALUES (1, 'a', 'b')"]);
+    let mut shadow =
+        Database::shadow(node.still().unwrap().finish().unwrap(), node.dir.path()).unwrap();
+    let table = node.db.catalog().table("w").unwrap().id;
+    shadow.begin().unwrap();
+    shadow.restore(node.db.original(table, vec![1.into()]).unwrap()).unwrap();
+    node.migrate("ALTER TABLE w DROP a; ALTER TABLE w ADD c DEFAULT 'c'");
+    let restored = shadow.restore(node.db.original(table, vec![1.into()]).unwrap());
+    assert!(
+        matches!(&restored, Err(Error::Unappliable(why)) if why.contains("altered")),
+        "{restored:?}"
+    );
 }
 
 #[test]

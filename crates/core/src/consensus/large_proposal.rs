@@ -11,6 +11,7 @@
 //! on the live lane and postpones seals.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::doubt::Run;
 use super::message::{Answer, Ballot, Message, Question, Vote};
@@ -20,6 +21,8 @@ use crate::lane::Lane;
 
 /// Smaller decrees are simply repeated.
 const LARGE: usize = 16 << 10;
+/// Claims wait for a handover, and its tail is often over that size. So it is repeated up to this.
+const LARGE_TAIL: usize = 256 << 10;
 /// How fast a copy is at first expected to travel, while those for other voters share the link.
 const BYTES_PER_SECOND: u64 = 256 << 10;
 const MAX_CONTESTS: u64 = 8;
@@ -65,6 +68,7 @@ fn bulk(decree: &Decree) -> Option<usize> {
         Decree::Migration(it) => {
             it.change.len() + it.rows.as_ref().map_or(0, |it| it.effects.len())
         }
+        Decree::Term(it) if it.size() >= LARGE_TAIL => it.size(),
         _ => 0,
     };
     (bytes >= LARGE).then_some(bytes)
@@ -98,6 +102,9 @@ impl Question {
                 let Migration { change, rows, .. } = &mut **migration;
                 change.clear();
                 rows.iter_mut().for_each(|MigrationRows { effects, .. }| effects.clear());
+            }
+            Some((_, Decree::Term(handover))) => {
+                handover.tail.iter_mut().for_each(|it| Arc::make_mut(it).rows.clear())
             }
             _ => {}
         }

@@ -45,6 +45,8 @@ struct Progress {
     /// What this one has been told so, and the last slot that it has found committed.
     accepted: Tally,
     learnt: u64,
+    /// Until when its answer to each closer counts as on its way. A repeat would only queue behind it.
+    answered: BTreeMap<Run, Micros>,
 }
 
 impl Acceptor {
@@ -180,7 +182,13 @@ impl Acceptor {
         // Of a closed term it has kept nothing, so its answer would mislead.
         let obeys = !is_loyal && cx.ground.end_of(term).is_none();
         if obeys {
-            let stopped = Message::Stopped { term, holding: self.stop(cx.ground, term) };
+            let holding = self.stop(cx.ground, term);
+            let until = self.current.answered.entry(from).or_default();
+            if cx.now < *until {
+                return true;
+            }
+            *until = cx.now + holding.copy_time();
+            let stopped = Message::Stopped { term, holding };
             let named = cx.ground.term().filter(|it| it.id == term).and_then(|term| {
                 let is_earlier = |it: &&Run| self.earlier_runs.contains(&it.origin);
                 term.acceptors.iter().filter(is_earlier).find(|it| it.member == cx.me.member)

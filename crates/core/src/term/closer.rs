@@ -89,7 +89,7 @@ impl Closer {
         let wish = wish.filter(|_| !is_burdened);
         self.awaited.clear();
         // An answer stays true, but its node may since have lost what this one would have to fetch.
-        self.answers.retain(|_, (_, came)| cx.now < *came + PATIENCE);
+        self.answers.retain(|_, (it, came)| cx.now < *came + PATIENCE + 2 * it.copy_time());
         let has_waited = |turn| {
             cx.silence > SILENCE + SYNCS.0 * cx.slowness + turn
                 && self

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Halt, Remoteness};
 use crate::bundle::{Bundle, Handover, Run, Term};
-use crate::ids::{HlcTimestamp, MemberId, Micros, OriginId};
+use crate::ids::{HlcTimestamp, MemberId, Micros, OriginId, SECOND};
 
 /// What one node has of a term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +18,14 @@ pub struct Holding {
     pub tail: Vec<Arc<Bundle>>,
     /// It knows that the term is [broken](Ground::is_broken), so no client of its will hear of a later slot.
     pub is_final: bool,
+}
+
+impl Holding {
+    /// How long a thin link takes to carry it.
+    pub(super) fn copy_time(&self) -> Micros {
+        const BYTES_PER_SECOND: Micros = 128 << 10;
+        self.tail.iter().map(|it| it.size() as Micros).sum::<Micros>() * SECOND / BYTES_PER_SECOND
+    }
 }
 
 /// A client's transaction.

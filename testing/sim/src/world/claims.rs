@@ -8,7 +8,7 @@ use bytes::Bytes;
 use meshrow_core::control::Decree;
 use meshrow_core::engine::Event;
 use meshrow_core::ids::{HlcTimestamp, MILLI, Micros, OriginId, SECOND, TxnId};
-use meshrow_core::rows::{self, Effect, Knew, Op, RowKey, Tables, Value};
+use meshrow_core::rows::{self, Effect, Knew, Op, RowKey, TableId, Tables, Value};
 use meshrow_core::term::{Answer, Bundle, Input, Kept, Ran, Request, Task};
 
 use super::{Step, World, trace};
@@ -25,6 +25,8 @@ const KEYS: i64 = 3;
 pub struct Claims {
     /// No disk is lost in this history, so only force excuses the loss of a claim.
     pub are_all_kept: bool,
+    /// Makes each bundle that has rows this many bytes longer.
+    pub padding: usize,
     /// For each request that has no answer: whether it writes, and the highest number given out before it was sent.
     waiting: BTreeMap<u64, (bool, i64)>,
     answers: BTreeMap<u64, Answer>,
@@ -188,6 +190,11 @@ impl World {
         if std::mem::replace(&mut leading.pruned, tables.pruned) < tables.pruned {
             deps.push(fleet_state.decree_stamp());
         }
+        let padding = Some(self.history.claims.padding).filter(|it| *it > 0);
+        let pad = |bytes| {
+            Effect::new(TableId::MAX, Op::Delete, vec![Value::Blob(vec![7; bytes])], Vec::new())
+        };
+        sent.extend(padding.map(pad));
         let rows = Bytes::from(rows::encode(sent));
         leading.pending.push((slot, stamp, rows.clone()));
         let (id, lineage) = (TxnId { origin: term, version: slot }, disk.past.lineage);

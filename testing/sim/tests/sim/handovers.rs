@@ -273,6 +273,24 @@ fn known_issue_of_three_voters_one_that_restarts_beside_a_dead_one_stops_claims(
 }
 
 #[test]
+fn a_term_with_a_large_tail_ends_over_thin_links() {
+    play(3, |world| {
+        let (first, others) = in_term(world)?;
+        world.history.claims.padding = 900_000;
+        lose_leader_after_a_claim(world, first, &others)?;
+        world.history.claims.padding = 0;
+        others.iter().for_each(|it| world.network.narrow(*it, 300_000));
+        let term = world.disk(others[0]).fleet_state.term().unwrap().id;
+        world.until("closed", |world| {
+            others.iter().all(|it| world.disk(*it).fleet_state.end_of_term(term).is_some())
+        })?;
+        claims_resume(world, others[0])?;
+        others.iter().for_each(|it| world.network.widen(*it));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_voters_large_write_does_not_hold_up_the_next_term() {
     for heavy in 0..2 {
         play(3, |world| {

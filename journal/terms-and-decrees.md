@@ -49,6 +49,16 @@ A start already records whether the run before it is whole. But that record does
 
 A booted node [waits for claims that the voters have saved](bugs/booted_node_lacks_saved_claims.md). At first it did so in any term. Then 6 of 300 seeds of the fault simulator never converged, since newcomers waited for a term that only an operator could end. Now nobody waits for a broken term. Where an acceptor's disk is in no machine, the simulator's operator does as the node's message says, and gives `--trust-disk`.
 
+## The sweeps
+
+```sh
+TEST_SEEDS=100000..120000 cargo nextest run -p meshrow-sim --test sim terms::claims_are_ordered
+```
+
+Those 20,000 histories of the quick simulator pass, and so did seeds 1,000 to 20,999 one commit earlier. The latter had 1.6 million answers, 47,000 changes of voters, 16,000 replaced disks and 7,000 schema changes.
+
+Two seeds failed for faults of our own new checks. In one, the old voters had been seated again when they committed. In the other, the simulated operator had used force. Of the new planted bugs, random histories missed two, and an older one slipped through too. Each now has a scripted test.
+
 ## What is left
 
 **Three voters, one down, and another restarts.** The term could now be closed, but its decree cannot pass: the restarted voter needs both of the others to recover its votes. Its mark shows that its disk has them all. It does not show that no copy of the disk has voted meanwhile, at the same address on another machine. Trusting the mark alone would let two decrees share a number.

@@ -8,4 +8,4 @@
 
 **Fix.** Every schema change now depends on the claims that its node holds. [The journal](../terms-and-decrees.md) has the choices.
 
-**Tests.** `a_schema_change_shows_after_its_nodes_claims`, on real processes.
+**Tests.** `a_schema_change_shows_after_its_nodes_claims`, on real processes. Its first form, in three regions, did not fail without the fix.

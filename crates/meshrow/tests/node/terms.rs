@@ -1,10 +1,12 @@
 //! The order between claims and decrees, on real processes.
 
+use std::time::{Duration, Instant};
+
 use meshrow_fleet::Bottleneck;
 use serde_json::json;
 
 use crate::harness::{TestFleet, eventually, numbers};
-use crate::linearizable::{decided, fleet, leader, with_hosts};
+use crate::linearizable::{decided, fleet, leader};
 
 fn migrate(fleet: &TestFleet, node: usize, ddl: &[&str]) -> String {
     fleet.n(node).post("/v1/migrations?timeout=60", json!(ddl)).token()
@@ -37,7 +39,7 @@ fn a_claim_that_is_sent_after_a_swap_of_its_table_goes_to_the_new_one() {
 
 #[test]
 fn a_schema_change_shows_after_its_nodes_claims() {
-    let fleet = with_hosts(TestFleet::up(3, 3));
+    let fleet = fleet(3);
     let tables = [
         "old (k INT PRIMARY KEY)",
         "fresh (k INT PRIMARY KEY)",
@@ -48,10 +50,20 @@ fn a_schema_change_shows_after_its_nodes_claims() {
     fleet.converge();
     let slow = (leader(&fleet) + 1) % 3;
     let (heavy, swapper) = ((slow + 1) % 3, (slow + 2) % 3);
-    let at = fleet.node(&format!("n{slow}")).unwrap().region;
-    fleet.bottleneck(Bottleneck { at, mbit: 4.0, ..Bottleneck::default() }).unwrap();
+    let at = format!("n{slow}");
+    let link = |mbit| {
+        fleet.bottleneck(Bottleneck {
+            at: at.clone(),
+            mbit,
+            queue_ms: 20.0,
+            ..Bottleneck::default()
+        })
+    };
+    link(6.0).unwrap();
+    // Nodes read the file of links only now and then.
+    std::thread::sleep(Duration::from_millis(500));
     // All later bundles wait behind this on the slow node.
-    let load = format!("{} INSERT INTO load SELECT i, randomblob(10000) FROM n", numbers(300));
+    let load = format!("{} INSERT INTO load SELECT i, randomblob(10000) FROM n", numbers(1000));
     fleet.n(heavy).write(&load).ok();
     decided(&fleet.n(heavy), "after the load", "DELETE FROM hosts").ok();
     let copy = json!([
@@ -60,10 +72,14 @@ fn a_schema_change_shows_after_its_nodes_claims() {
     ]);
     eventually("it is copied", || fleet.n(swapper).post("/v1/transactions", &copy).status == 200);
     migrate(&fleet, swapper, &["DROP TABLE old", "ALTER TABLE fresh RENAME TO old"]);
+    let (swapped, mut widened) = (Instant::now(), None);
     eventually("the slow node has the load", || {
+        if swapped.elapsed() > Duration::from_secs(3) {
+            widened.get_or_insert_with(|| link(0.0).unwrap());
+        }
         let seen = fleet.n(slow).rows("SELECT (SELECT count(*) FROM old), count(*) FROM load");
         assert_eq!(seen[0][0], 1);
-        seen[0][1] == 300
+        seen[0][1] == 1000
     });
 }
 

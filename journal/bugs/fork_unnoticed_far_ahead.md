@@ -18,4 +18,4 @@ The peer compares those with its own, and both then report the fork. Keeping mor
 
 No ledger of bounded size can tell every such fork. A side may have parted at any decree and stopped there, so the other must be able to check each one. So a member that was merely away for 16,384 landmarks must be retired by force, and its unsent writes are stranded. They can be replayed, which is better than a silent merge. A ledger without a bound would in time outgrow the frame that offers a snapshot.
 
-**Tests.** `forks::both_sides_report_a_fork_and_stay_apart_though_one_is_over_256_decrees_ahead` in the simulator, and `landmarks` among the ledger's, where `a_fork_by_force_shows_however_far_ahead_a_side_is_and_though_it_has_used_force_since` shows the second fix. `a_side_that_has_forgotten_where_they_parted_still_takes_nothing_of_the_other` shows the third.
+**Tests.** `forks::both_sides_report_a_fork_and_stay_apart_though_one_is_over_256_decrees_ahead` in the simulator, and `landmarks` among the ledger's, where `a_fork_by_force_shows_however_far_ahead_a_side_is_and_though_it_has_used_force_since` shows the second fix. `a_side_that_has_forgotten_where_they_parted_still_takes_nothing_of_the_other` shows the third. `known_issue_that_a_member_which_has_only_missed_many_decrees_counts_as_forked` shows what is open. A ledger on disk, sent in pages, would need no bound.

@@ -14,6 +14,6 @@
 | Wait for the rest of every ended origin | Built. An image then waited for the refused runs of other images, until those were cast out |
 | **Wait for retired members' origins** | Chosen. A restart's first transaction already depends on its member's earlier runs |
 
-**What is left.** A holder that starts at a new address is not waited for, since it reports only after a decree that may need this node.
+**What is left.** A holder that starts at a new address is not waited for, since it reports only after a decree that may need this node. `known_issue_an_image_lacks_a_retired_members_last_writes_while_their_holders_move` shows that.
 
 **Test.** `doubles::stale_peers::an_image_that_boots_with_the_fleet_has_the_last_writes_of_a_member_that_was_just_retired`, in the simulator.

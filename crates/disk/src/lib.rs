@@ -114,7 +114,7 @@ pub enum Notice {
     Failed(String),
     /// The disk is too full to start. This is the fleet's only member, and these readers see all of
     /// its rows.
-    AsFound(Readers),
+    AsFound(Readers, Box<FleetState>, MemberId),
     /// The node has begun to [refuse](meshrow_store::refused) a table. Live queries must end.
     Refusing,
     /// For the engine of the latest `Opened`.
@@ -218,4 +218,9 @@ pub struct Stats {
 /// A fresh id. Never zero, which means none.
 fn random_id() -> std::io::Result<u64> {
     Ok(getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?.max(1))
+}
+
+/// The same for all processes on this machine until it boots again, or zero if the kernel does not say.
+pub fn machine() -> u32 {
+    crc32fast::hash(&client::shown::mark::BOOT_ID)
 }

@@ -116,7 +116,9 @@ fn give_own_lane(shared: &Arc<Shared>, subscription: Subscription) {
     let most = MAX_OWN_LANES.min(budget::memory() / BUDGET_FOR_LANE);
     let most = most.min(budget::socket_ceiling() / SOCKETS_FOR_LANE);
     let make_room = || shared.streams.lock().make_room(|it| it.has_own_lane.load(Relaxed));
-    if shared.lanes.own.fetch_add(1, Relaxed) < most || make_room() {
+    // Clients must not crowd out the node's own subscription.
+    let is_the_nodes = subscription.stream.caller.is_janitor();
+    if shared.lanes.own.fetch_add(1, Relaxed) < most || make_room() || is_the_nodes {
         subscription.stream.has_own_lane.store(true, Relaxed);
         return lane.spawn(subscription);
     }

@@ -260,7 +260,10 @@ impl Streams {
         if start.from.is_some() {
             return Err(error::start_over("this node is not following that query"));
         }
-        if self.by_id.len() >= MAX_SUBSCRIPTIONS && !self.make_room(|_| true) {
+        if self.by_id.len() >= MAX_SUBSCRIPTIONS
+            && !self.make_room(|_| true)
+            && !caller.is_janitor()
+        {
             let message = format!("this node has {MAX_SUBSCRIPTIONS} subscriptions already");
             return Err(ApiError::new(Code::Overloaded, message));
         }

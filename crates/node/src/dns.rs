@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::runtime::{self, Handle};
 use tokio::time::{sleep, timeout};
 
-use crate::{Node, ReadOptions, listen};
+use crate::{Caller, Node, ReadOptions, listen};
 
 /// How soon it asks for the rows again, after a refusal.
 const RETRY: Duration = Duration::from_millis(100);
@@ -124,8 +124,8 @@ async fn keep_current(node: &Node) {
 async fn follow(node: &Node) -> Result<(), ApiError> {
     node.readers()?;
     let start = Start { boundaries: true, ..Start::default() };
-    let mut listener =
-        node.subscribe(meshrow_dns::QUERY.into(), start, &ReadOptions::default()).await?;
+    let options = ReadOptions { caller: Caller::janitor(), ..ReadOptions::default() };
+    let mut listener = node.subscribe(meshrow_dns::QUERY.into(), start, &options).await?;
     let (mut first, mut step, mut was_sound) = (Zone::default(), Vec::new(), true);
     let mut step_bytes = 0;
     while let Some(lines) = listener.next().await {

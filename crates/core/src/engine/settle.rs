@@ -16,6 +16,8 @@ impl Engine {
         self.node
             .overlay
             .set_health(now, if self.node.is_ready() { health } else { Health::Starting });
+        let (has_voice, all_declare) = (self.node.has_voice(), self.node.durable.has_format_7());
+        self.node.overlay.set_voice(now, has_voice, all_declare);
         for (to, message) in self.node.overlay.take_outgoing() {
             self.node.out.send_on(message.lane(), to, Message::Overlay(message));
         }

@@ -29,7 +29,7 @@ pub struct Holder {
     leases: BTreeMap<u64, Lease>,
     /// Each of those once, at or before its end. A renewal does not touch this.
     queue: BinaryHeap<Reverse<(Micros, u64)>>,
-    /// The leases whose agents have not been heard since a start or an absence.
+    /// The leases whose agents have not been heard since the last [fear](Self::fear).
     unheard: BTreeSet<u64>,
     /// The leases that have ended, and whose rows have yet to be deleted.
     ended: BTreeSet<u64>,
@@ -37,6 +37,7 @@ pub struct Holder {
     /// of them the latest row came after.
     fears: (u64, u64),
     had_voters: bool,
+    is_alone: bool,
     running_neighbours: usize,
 }
 
@@ -61,6 +62,7 @@ impl Holder {
             ended: BTreeSet::new(),
             fears: (1, 0),
             had_voters: false,
+            is_alone: false,
             running_neighbours: 0,
         }
     }
@@ -88,9 +90,8 @@ impl Holder {
         let gap = now.saturating_sub(std::mem::replace(&mut self.last_answer, now));
         self.answered += gap.min(MAX_STEP);
         if gap >= ABSENCE {
-            self.unheard = self.leases.keys().copied().collect();
             self.proves_from = self.answered + BACKLOG;
-            self.fears.0 += 1;
+            self.fear();
         }
         while let Some(&Reverse((at, nonce))) = self.queue.peek()
             && at <= self.answered
@@ -102,6 +103,12 @@ impl Holder {
                 None => {}
             }
         }
+    }
+
+    /// The member may be hidden. A new presence row would show every lease, so each agent must be heard first.
+    fn fear(&mut self) {
+        self.unheard = self.leases.keys().copied().collect();
+        self.fears.0 += 1;
     }
 
     /// The next tick may count time from before this moment, so the timer gets that too.
@@ -169,12 +176,18 @@ impl Holder {
     }
 
     /// Notices a cut whose far side could hide this member. That side's delete will arrive at the heal,
-    /// and must find that its row has been replaced.
+    /// and must find that its row has been replaced, or this side would lose sight of its leases.
+    ///
+    /// A member that is alone has no side. It replaces its row only once it is back and has heard each agent.
     pub fn observe(&mut self, outlook: &Outlook) {
         let (running, all) = outlook.region;
         let has_lost_region = running < self.running_neighbours && 2 * running <= all;
         let has_lost_voters = self.had_voters && !outlook.has_voters;
-        self.fears.0 += u64::from(has_lost_region || has_lost_voters);
+        let has_lost_touch = has_lost_region || has_lost_voters;
+        let was_alone = std::mem::replace(&mut self.is_alone, outlook.is_alone);
+        if has_lost_touch || was_alone && !self.is_alone {
+            self.fear();
+        }
         (self.had_voters, self.running_neighbours) = (outlook.has_voters, running);
     }
 
@@ -186,8 +199,13 @@ impl Holder {
     /// Says whether to replace the member's presence rows with a new one. Once that is committed,
     /// pass the result to [`Self::replaced`].
     pub fn wants_presence(&self, has_row: bool) -> Option<u64> {
-        let is_wanted = !has_row || self.fears.0 > self.fears.1;
+        let is_wanted = !has_row || self.fears.0 > self.fears.1 && !self.is_alone;
         (is_wanted && self.may_show() && !self.leases.is_empty()).then_some(self.fears.0)
+    }
+
+    /// What to pass to [`Self::replaced`], for a first row that is written with a lease.
+    pub fn fears(&self) -> u64 {
+        self.fears.0
     }
 
     pub fn replaced(&mut self, fears: u64) {

@@ -72,6 +72,8 @@ pub struct Outlook {
     pub has_voice: bool,
     /// Whether it is in touch with most voters.
     pub has_voters: bool,
+    /// Whether it has peers, and none seems to serve.
+    pub is_alone: bool,
     /// How many members of its region seem to run, itself included, and how many there are.
     pub region: (usize, usize),
     /// Present if the node is a janitor.

@@ -62,6 +62,10 @@ pub struct Clocks {
     sorted: Vec<i64>,
     /// The least that each peer's offset can be, and when it was read.
     least: BTreeMap<Address, (i64, Micros)>,
+    /// Names this node's machine, or is zero.
+    pub machine: u32,
+    /// That of each peer which has named one in this run.
+    machines: BTreeMap<Address, u32>,
     /// How far peers last found this clock to be ahead, unless it has jumped since.
     error: Option<i64>,
     quarantine_until: Micros,
@@ -133,11 +137,26 @@ impl Clocks {
         }
     }
 
+    pub fn note_machine(&mut self, peer: Address, machine: u32) {
+        match machine {
+            0 => self.machines.remove(&peer),
+            _ => self.machines.insert(peer, machine),
+        };
+    }
+
     /// The latest time that at least two machines' clocks have passed, and most of those lately heard.
-    /// Stamps would not do, since one fast clock advances them all.
+    /// Stamps would not do, since one fast clock advances them all. Where the fleet seems to have only one
+    /// machine, as in a trial, each node counts as one.
     pub fn passed(&self, now: Micros, wall: Micros) -> Option<Micros> {
-        let heard = self.least.values().filter(|(_, read)| now < *read + LATELY);
-        let mut times = Vec::from_iter(heard.map(|it| now.wrapping_add_signed(it.0)).chain([wall]));
+        let has_several = self.machines.values().any(|it| *it != self.machine);
+        let (mut times, mut counted) = (vec![wall], vec![self.machine]);
+        for (peer, (offset, _)) in self.least.iter().filter(|(_, it)| now < it.1 + LATELY) {
+            let machine = self.machines.get(peer).filter(|_| has_several);
+            if machine.is_none_or(|it| !counted.contains(it)) {
+                counted.extend(machine);
+                times.push(now.wrapping_add_signed(*offset));
+            }
+        }
         times.sort_unstable();
         (times.len() >= 2).then(|| times[(times.len() - 1) / 2])
     }
@@ -146,6 +165,7 @@ impl Clocks {
     pub fn keep_only(&mut self, now: Micros, is_member: impl Fn(Address) -> bool) {
         let before = self.peers.len();
         self.least.retain(|peer, _| is_member(*peer));
+        self.machines.retain(|peer, _| is_member(*peer));
         self.peers.retain(|peer, _| is_member(*peer));
         if self.peers.len() < before {
             self.judge(now);

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::clocks::Clocks;
 use super::directory::Directory;
 use super::rumours::Rumours;
-use super::{Message, Outbox, Peer, Ping, Pong, smooth};
+use super::{Conduct, Message, Outbox, Peer, Ping, Pong, Setting, smooth};
 use crate::ids::{Address, MILLI, Micros, SECOND};
 
 const ROUND: Micros = SECOND;
@@ -33,6 +33,9 @@ const ACCUSATION_GAP: Micros = 30 * SECOND;
 /// Every node checks an accusation, and their questions would keep a full link full. So a peer behind one is
 /// left to its own region for this long.
 const EXCUSE: Micros = 10 * SECOND;
+
+/// Most starts take less, and so the fleet hears nothing of them.
+const BRIEF_WAIT: Micros = SECOND;
 
 /// What this node has seen of one peer for itself.
 #[derive(Default)]
@@ -74,6 +77,10 @@ pub struct Members {
     visit: (Option<Address>, Micros),
     /// Since when some peer has answered, without a break.
     connected: Option<Micros>,
+    /// Since when this node has not spoken for a member.
+    voiceless: Option<Micros>,
+    /// Earlier releases say nothing of that, and their counts of rumours may seem to.
+    all_declare: bool,
     started: Micros,
     now: Micros,
     next_round: Micros,
@@ -93,6 +100,8 @@ impl Members {
             full_links: BTreeMap::new(),
             visit: (None, now),
             connected: None,
+            voiceless: None,
+            all_declare: false,
             started: now,
             now,
             next_round: now,
@@ -114,6 +123,24 @@ impl Members {
         }
         self.rumours.forget_departed(&self.directory);
         self.hurry();
+    }
+
+    pub fn set_voice(&mut self, now: Micros, has_voice: bool, all_declare: bool) {
+        self.all_declare = all_declare;
+        if has_voice != self.voiceless.is_none() {
+            (self.now, self.voiceless) = (now, (!has_voice).then_some(now));
+            self.declare();
+        }
+    }
+
+    fn declare(&mut self) {
+        let me = self.directory.me();
+        let is_doubted = self.rumours.is_down(me) || self.rumours.is_waiting(me);
+        // Peers keep no count for a stranger's address.
+        let has_count = is_doubted || self.directory.is_member(me) || !self.has_roster;
+        let is_waiting = self.voiceless.is_some()
+            && (is_doubted || has_count && !within(self.voiceless, BRIEF_WAIT, self.now));
+        self.rumours.declare(self.now, me, is_waiting);
     }
 
     pub fn deadline(&self) -> Micros {
@@ -176,7 +203,7 @@ impl Members {
             region: self.directory.region().to_string(),
             rumours: self.rumours.digest(),
             peers: if ping.wants_peers { self.introductions(&ping.region) } else { Vec::new() },
-            has_thin_link,
+            setting: Setting { has_thin_link, machine: self.clocks.machine },
         };
         out.push((from, Message::Pong(pong)));
     }
@@ -191,10 +218,11 @@ impl Members {
         // Each member's clock counts once. A node that knows of none goes by whoever answers.
         if self.directory.is_member(from) || !self.has_roster {
             self.clocks.read_peer(now, from, pong.clock, sample);
+            self.clocks.note_machine(from, pong.setting.machine);
         }
         let contact = self.contacts.entry(from).or_default();
         contact.round_trip = Some(smooth(contact.round_trip, sample));
-        (contact.answered, contact.has_thin_link) = (Some(now), pong.has_thin_link);
+        (contact.answered, contact.has_thin_link) = (Some(now), pong.setting.has_thin_link);
         (contact.waiting_since, contact.accused) = (None, None);
         let mut news = contact.failed.take().is_some() || self.connected.is_none();
         self.connected.get_or_insert(now);
@@ -213,6 +241,7 @@ impl Members {
     /// Merges a peer's rumours, and returns those that it lacks.
     pub fn on_rumours(&mut self, counts: &[(Address, u32)]) -> Vec<(Address, u32)> {
         self.rumours.merge(self.now, &self.directory, counts);
+        self.declare();
         self.rumours.beyond(counts)
     }
 
@@ -222,6 +251,7 @@ impl Members {
             return;
         }
         self.directory.expire_guests(now);
+        self.declare();
         self.judge(now - self.next_round);
         let mut retries = self.choose();
         let contacts = &self.contacts;
@@ -250,6 +280,14 @@ impl Members {
                     && self.directory.is_member(addr)
                     && !self.rumours.is_down(addr)
             }
+        }
+    }
+
+    pub fn conduct(&self, addr: Address) -> Conduct {
+        match self.is_alive(addr) {
+            false => Conduct::Silent,
+            true if self.all_declare && self.rumours.is_waiting(addr) => Conduct::Waiting,
+            true => Conduct::Serving,
         }
     }
 

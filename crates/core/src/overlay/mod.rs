@@ -91,9 +91,29 @@ pub struct Pong {
     /// A digest of the sender's rumours.
     rumours: u32,
     peers: Vec<(Address, String)>,
-    /// The sender's region has a thin link. It must end its frame, since `false` is left out.
-    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "if_present")]
+    /// It must end its frame, since the default is left out.
+    #[serde(skip_serializing_if = "Setting::is_default", deserialize_with = "if_present")]
+    setting: Setting,
+}
+
+/// Where the sender of a pong runs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Setting {
+    /// Its region has a thin link.
     has_thin_link: bool,
+    /// The same for all nodes that have one clock. Earlier releases end the frame before it.
+    #[serde(skip_serializing_if = "is_zero", deserialize_with = "if_present")]
+    machine: u32,
+}
+
+impl Setting {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 /// Another node, as this one sees it.
@@ -104,6 +124,15 @@ pub struct Peer {
     pub alive: bool,
     /// Known only for the peers that this node probes.
     pub round_trip: Option<Micros>,
+}
+
+/// What a member, or whichever node has its address, seems to be doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    Serving,
+    /// It answers pings, but no client, and does no work for the fleet. It may be starting or joining.
+    Waiting,
+    Silent,
 }
 
 /// Word that the link from another region into this one is full.
@@ -165,6 +194,11 @@ impl Overlay {
     /// Lets a node that is short of time leave a relay's work to others. It starts as `Well`.
     pub fn set_health(&mut self, now: Micros, health: Health) {
         self.push.set_health(now, health, &self.members);
+    }
+
+    /// Says whether this node speaks for a member, and whether every member tells the fleet so.
+    pub fn set_voice(&mut self, now: Micros, has_voice: bool, all_declare: bool) {
+        self.members.set_voice(now, has_voice, all_declare);
     }
 
     /// How long this node usually takes to commit what is pushed. Its region's tick follows that.
@@ -342,7 +376,13 @@ impl Overlay {
         self.members.neighbours()
     }
 
-    /// Whether a peer answers this node or, if this node does not probe it, those that do.
+    /// Whoever gives a peer work, or takes it for a working member, must go by this.
+    pub fn conduct(&self, addr: Address) -> Conduct {
+        self.members.conduct(addr)
+    }
+
+    /// Whether a peer answers this node or, if this node does not probe it, those that do. It may
+    /// only be [waiting](Conduct::Waiting).
     pub fn is_alive(&self, addr: Address) -> bool {
         self.members.is_alive(addr)
     }

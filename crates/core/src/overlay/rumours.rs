@@ -6,7 +6,8 @@ use super::directory::{Directory, scatter};
 use crate::ids::{Address, Micros};
 
 /// A count for each member that was ever accused of being down, merged by maximum. An accusation
-/// makes it odd, and only the member itself makes it even again.
+/// makes it odd, and only the node at that address makes it even again. The next bit is that node's
+/// word that it does not serve.
 #[derive(Default)]
 pub struct Rumours {
     counts: BTreeMap<Address, u32>,
@@ -15,9 +16,22 @@ pub struct Rumours {
     digest: u32,
 }
 
+const WAITING: u32 = 2;
+
 impl Rumours {
     pub fn is_down(&self, addr: Address) -> bool {
         self.count(addr) % 2 == 1
+    }
+
+    pub fn is_waiting(&self, addr: Address) -> bool {
+        self.count(addr) & WAITING != 0
+    }
+
+    /// Raises this node's own count, if it must, to deny any accusation and to say whether it waits.
+    pub fn declare(&mut self, now: Micros, me: Address, is_waiting: bool) {
+        let count = self.count(me);
+        let step = (u32::from(is_waiting) * WAITING).wrapping_sub(count) % (2 * WAITING);
+        self.raise(now, me, count.saturating_add(step));
     }
 
     pub fn denials(&self, addr: Address) -> u32 {
@@ -44,11 +58,11 @@ impl Rumours {
         ours.filter(|(addr, count)| theirs.get(addr).is_none_or(|known| known < count)).collect()
     }
 
-    /// Takes in a peer's counts, and denies any that has this node down.
+    /// Takes in a peer's counts. A newcomer needs that of its own address, which may be a dead member's.
     pub fn merge(&mut self, now: Micros, directory: &Directory, theirs: &[(Address, u32)]) {
-        for &(addr, count) in theirs.iter().filter(|(addr, _)| directory.is_member(*addr)) {
-            let denial = if addr == directory.me() { count % 2 } else { 0 };
-            self.raise(now, addr, count.saturating_add(denial));
+        let is_known = |addr| addr == directory.me() || directory.is_member(addr);
+        for &(addr, count) in theirs.iter().filter(|(addr, _)| is_known(*addr)) {
+            self.raise(now, addr, count);
         }
     }
 

@@ -16,8 +16,9 @@ use meshrow_core::mapped;
 use meshrow_core::threshold::{Path, Threshold};
 use meshrow_history::undo::Commit;
 use meshrow_model::{ApiError, Code};
+use meshrow_schema::Catalog;
 use meshrow_store::budget::{STACK_BYTES, cpu_time};
-use meshrow_store::{Error, Limits, Local, Passing, Request, SlowWrite, timed_out};
+use meshrow_store::{Error, Limits, Local, Passing, Request, SlowWrite, check_leases, timed_out};
 use parking_lot::Mutex;
 
 use crate::client::view;
@@ -77,13 +78,17 @@ struct State {
     outcome: Mutex<Option<(Outcome, Duration)>>,
     /// Present if that is an undo's.
     undo: OnceLock<Commit>,
+    /// As it was at the start.
+    catalog: Arc<Catalog>,
+    /// See [`Local::leased_inserts`]. They are found off the writer, since there may be many rows.
+    leased: OnceLock<Vec<u8>>,
 }
 
 impl Loan {
     /// Has the writer take it next.
     pub fn finish(self, outcome: (Local, Option<Undated>), undo: Commit) {
         self.0.undo.get_or_init(|| undo);
-        *self.0.outcome.lock() = Some((Ok(outcome), Duration::ZERO));
+        *self.0.outcome.lock() = Some((self.0.note_leases(outcome), Duration::ZERO));
     }
 }
 
@@ -109,14 +114,15 @@ impl Aside {
         let cancel = request.cancel().filter(|_| !is_second).cloned().unwrap_or_default();
         let shared = link.shared.clone();
         let own = Own::new(link, replica.log.reader().clone(), cancel.clone());
-        let state =
-            Arc::new(State { cancel, has_shadow: own.has_begun.clone(), ..State::default() });
+        let (has_shadow, catalog) = (own.has_begun.clone(), replica.db.catalog().clone());
+        let state = Arc::new(State { cancel, has_shadow, catalog, ..State::default() });
         let aside = Self { state, causes, second };
         replica.db.heed(aside.state.passing.clone());
         let state = aside.state.clone();
         let run = move || {
             let own = (!is_second).then_some(own);
-            let local = mapped::attempt(|| state.run(&shared, &request, run_time, own));
+            let local =
+                mapped::attempt(|| state.note_leases(state.run(&shared, &request, run_time, own)?));
             let local = local.unwrap_or_else(|damage| {
                 tracing::error!("a write is refused: {damage}");
                 Err(Error::Storage(format!("{damage}; nothing was written")))
@@ -146,7 +152,7 @@ impl Aside {
 
     /// No other may be running. Every write passes it, since an undo follows the log by itself.
     pub fn lend(link: Link, replica: &Replica) -> (Self, (Loan, Own)) {
-        let state = Arc::<State>::default();
+        let state = Arc::new(State { catalog: replica.db.catalog().clone(), ..State::default() });
         let own = Own::new(link, replica.log.reader().clone(), state.cancel.clone());
         (Self { state: state.clone(), causes: Vec::new(), second: None }, (Loan(state), own))
     }
@@ -178,6 +184,9 @@ impl Aside {
         let unfinished = if self.state.cancel.load(Relaxed) { cancelled() } else { timed_out() };
         let unfinished = (Err(Error::Client(unfinished)), Duration::ZERO);
         let (outcome, cost) = self.state.outcome.lock().take().unwrap_or(unfinished);
+        let State { catalog, leased, .. } = &*self.state;
+        let check = || leased.get().map_or(Ok(()), |inserts| check_leases(catalog, inserts));
+        let outcome = outcome.and_then(|it| check().map(|()| it));
         let needs_more = |code| {
             self.second.as_ref().is_some_and(|(_, run_time)| {
                 matches!(code, Code::TooLarge | Code::Overloaded)
@@ -192,6 +201,11 @@ impl Aside {
 }
 
 impl State {
+    fn note_leases(&self, done: (Local, Option<Undated>)) -> Outcome {
+        let _ = self.leased.set(done.0.leased_inserts(&self.catalog)?);
+        Ok(done)
+    }
+
     /// A second has no shadow.
     fn run(
         &self,

@@ -6,7 +6,7 @@ use meshrow_core::fleet_state::{FleetState, KeyMemory};
 use meshrow_core::ids::{FleetId, MemberId, Micros, OriginId};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
-use meshrow_schema::OUTCOMES;
+use meshrow_schema::{OUTCOMES, quote};
 use meshrow_store::Database;
 
 use crate::client::replies;
@@ -117,6 +117,7 @@ fn first_txn(member: MemberId, member_info: MemberInfo, wall: Micros) -> Result<
 }
 
 /// Versions, tombstones, saved replies and outcomes all name origins that the new fleet does not have.
+/// Leases name its members.
 fn forget_history(db: &mut Database) -> Result<(), Error> {
     replies::forget_all(db.connection())?;
     db.connection().execute_batch(
@@ -124,6 +125,11 @@ fn forget_history(db: &mut Database) -> Result<(), Error> {
     )?;
     if db.catalog().table(OUTCOMES).is_some_and(|it| it.is_linearizable()) {
         db.connection().execute(&format!("DELETE FROM {OUTCOMES}"), [])?;
+    }
+    for table in &db.catalog().tables {
+        if table.is_for_leases() || table.lease_column().is_some() {
+            db.connection().execute(&format!("DELETE FROM {}", quote(&table.name)), [])?;
+        }
     }
     Ok(db.forget_versions()?)
 }

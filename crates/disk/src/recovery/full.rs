@@ -9,6 +9,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use meshrow_core::control::{Control, Decree};
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::ids::MemberId;
 use meshrow_core::replica::mark::Assurance;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, RESERVE, Record, Replay};
@@ -118,11 +120,12 @@ pub fn await_room(dir: &Directory, shared: &Shared, bytes: impl Fn() -> u64) {
 fn serve_until_room(dir: &Directory, shared: &Shared, bytes: u64, give_up: Instant) -> bool {
     let Err(error) = probe(dir, bytes) else { return true };
     let mut reason = format!("the disk does not take {} MiB more: {error}", bytes >> 20);
-    let readers = as_found(dir).inspect_err(|why| reason += &format!("; {why}")).ok();
+    let found = as_found(dir).inspect_err(|why| reason += &format!("; {why}")).ok();
     supervisor::announce_failure(shared, reason);
-    if let Some(readers) = &readers {
-        shared.announce(None, Notice::AsFound(readers.clone()));
-    }
+    let readers = found.map(|(readers, fleet_state, member)| {
+        shared.announce(None, Notice::AsFound(readers.clone(), fleet_state.into(), member));
+        readers
+    });
     let may_reclaim = wal_bytes(dir) > 1 && free_disk(dir.path()) < bytes;
     let is_over = loop {
         let is_over = shared.is_stopping() || probe(dir, bytes).is_ok();
@@ -150,7 +153,7 @@ fn probe(dir: &Directory, bytes: u64) -> io::Result<()> {
 }
 
 /// Readers of the file, if it is an intact member's, and no write of the fleet can be missing from it.
-fn as_found(dir: &Directory) -> Result<Readers, Error> {
+fn as_found(dir: &Directory) -> Result<(Readers, FleetState, MemberId), Error> {
     let refuse = |why| Error::Storage(format!("reads must wait too, since {why}"));
     let no_member = || refuse("this directory has yet to join the fleet");
     let identity = Identity::load(dir)?.ok_or_else(no_member)?;
@@ -187,5 +190,8 @@ fn as_found(dir: &Directory) -> Result<Readers, Error> {
     if saved.log_id != log_id || !log.history(applied).is_ok_and(has_all) {
         return Err(refuse("the log has writes that data.db lacks"));
     }
-    if is_hidden { Err(refuse("the repair of data.db is not finished")) } else { Ok(readers) }
+    if is_hidden {
+        return Err(refuse("the repair of data.db is not finished"));
+    }
+    Ok((readers, saved.fleet_state, identity.member))
 }

@@ -6,8 +6,7 @@
 
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::FleetId;
-use meshrow_core::lease::LeaseId;
-use meshrow_core::rows::{Effect, Op, Value};
+use meshrow_core::rows::{Effect, Op};
 use meshrow_schema::{Catalog, Column, Fit, Table};
 use meshrow_store::key_bytes_under;
 use serde::{Deserialize, Serialize};
@@ -98,21 +97,6 @@ impl Fitter<'_> {
         let key = catalog.table_by_id(effect.table).into_iter().flat_map(|table| &table.key);
         let collations = key.map(|part| &*part.collation).chain(std::iter::repeat("BINARY"));
         xxh3_64(&key_bytes_under(effect.table, &effect.key, collations))
-    }
-
-    /// Whether a fitted effect is a node's record of a lease, or writes a row whose lease ended with its
-    /// holder. A replay would show a dead agent again.
-    pub fn is_of_ended_lease(&self, effect: &Effect) -> bool {
-        let Some(table) = self.catalog.table_by_id(effect.table) else { return false };
-        let is_held = |value: &Value| {
-            let Value::Text(text) = value else { return false };
-            let id = str::from_utf8(text).ok().and_then(|it| it.parse::<LeaseId>().ok());
-            id.is_some_and(|id| self.fleet_state.member(id.holder).is_some())
-        };
-        let lease = table.lease_column().map(|it| it.id);
-        let mut key = table.key.iter().zip(&effect.key);
-        table.is_for_leases()
-            || key.any(|(part, value)| Some(part.column) == lease && !is_held(value))
     }
 
     /// Fails with the reason why its transaction must be skipped.

@@ -1,5 +1,6 @@
 //! Writes stranded transactions again, each as one new transaction.
 
+mod leases;
 pub(super) mod record;
 pub(crate) mod released;
 pub(super) mod seen;
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use meshrow_core::control::Span;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::HlcTimestamp;
-use meshrow_core::rows::{self, EffectReader, EffectWriter};
+use meshrow_core::rows::{self, Effect, EffectReader, EffectWriter};
 use meshrow_history::undo::MAX_UNDO_BYTES;
 use meshrow_model::{ApiError, Code, SkippedTransaction, StrandedOutcome};
 use meshrow_schema::{Catalog, Fit};
@@ -21,6 +22,7 @@ use meshrow_store::{Database, Local, Spool};
 use parking_lot::Mutex;
 use rusqlite::Row;
 
+use self::leases::{Bearing, MAY_BE_A_SWEEP, Swept};
 use self::seen::Seen;
 use super::bases::{self, Bases};
 use super::basis::{Fitted, Fitter, Source};
@@ -172,6 +174,7 @@ impl Stranded<'_> {
         let fitter =
             Fitter { catalog: &catalog, as_described, fleet_state: &fleet_state, force, renames };
         let bases = bases::load(&self.conn).map_err(plain)?;
+        let swept = self.swept(&all, &fitter, &bases)?;
         let rivals = (!force).then(|| self.rivals(catalog.clone(), &fleet_state)).transpose()?;
         let rivals = rivals.map(|it| Arc::new(Mutex::new(it)));
         let (mut outcome, skipped) = (StrandedOutcome::default(), Arc::default());
@@ -183,7 +186,7 @@ impl Stranded<'_> {
             let submit = |unit: &[HlcTimestamp], turn| {
                 let (rivals, skipped) = (rivals.clone(), Arc::clone(&skipped));
                 let (spans, carried) = self.names_of(unit, are_joined, given_up).map_err(plain)?;
-                let rows = self.rows(unit, &fitter, &bases)?;
+                let rows = self.rows(unit, &fitter, &bases, &swept)?;
                 let replay =
                     Replay { spans, carried, is_joined: are_joined, rivals, skipped, turn, ..rows };
                 Ok::<_, ApiError>((replay.rows.len(), replay.is_partial, self.submit(replay)?))
@@ -343,8 +346,9 @@ impl Stranded<'_> {
         unit: &[HlcTimestamp],
         fitter: &Fitter,
         bases: &Bases,
+        swept: &Swept,
     ) -> Result<Replay, ApiError> {
-        let replay = self.spool(unit, fitter, bases)?;
+        let replay = self.spool(unit, fitter, bases, swept)?;
         if replay.rows.len() > MAX_UNDO_BYTES {
             let error = "the stranded transactions are whole only together, and are too large for \
                          one transaction: read them from stranded.db";
@@ -353,15 +357,45 @@ impl Stranded<'_> {
         Ok(replay)
     }
 
+    fn each_effect(
+        &self,
+        stamp: HlcTimestamp,
+        bases: &Bases,
+        mut take: impl FnMut(&Source, Effect) -> io::Result<()>,
+    ) -> Result<(), Error> {
+        let sql = "SELECT effect, sql, basis FROM effects LEFT JOIN basis_of USING (time, origin)
+                   WHERE time = ? AND origin = ? ORDER BY rowid";
+        let mut select = self.conn.prepare_cached(sql).map_err(plain)?;
+        for row in select.query_map(columns(stamp), |row| row.try_into()).map_err(plain)? {
+            let (bytes, sql, basis): (Vec<u8>, String, Option<i64>) = row.map_err(plain)?;
+            let described = Source::Described { sql: &sql, is_of_this_fleet: basis.is_none() };
+            let source = basis.and_then(|id| bases.get(&id)).map_or(described, Source::Known);
+            for effect in rows::decode(&bytes).map_err(io::Error::other)? {
+                take(&source, effect)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn swept(&self, all: &[HlcTimestamp], fitter: &Fitter, bases: &Bases) -> Result<Swept, Error> {
+        let mut swept = Swept::default();
+        for &stamp in if fitter.catalog.has_leases() { all } else { &[] } {
+            self.each_effect(stamp, bases, |source, effect| {
+                let fitted = fitter.fit(source, &effect).ok().and_then(|it| it.effect);
+                fitted.inspect(|it| swept.note(fitter, it));
+                Ok(())
+            })?;
+        }
+        Ok(swept)
+    }
+
     fn spool(
         &self,
         unit: &[HlcTimestamp],
         fitter: &Fitter,
         bases: &Bases,
+        swept: &Swept,
     ) -> Result<Replay, Error> {
-        let sql = "SELECT effect, sql, basis FROM effects LEFT JOIN basis_of USING (time, origin)
-                   WHERE time = ? AND origin = ? ORDER BY rowid";
-        let mut select = self.conn.prepare_cached(sql).map_err(plain)?;
         let mut spool = Spool::new(self.shared.scratch());
         let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());
         let mut replay = Replay { written: unit[0], ..Replay::default() };
@@ -377,24 +411,27 @@ impl Stranded<'_> {
             {
                 replay.misfit.get_or_insert(MAY_BE_RETRIED.into());
             }
-            for row in select.query_map(columns(stamp), |row| row.try_into()).map_err(plain)? {
-                let (bytes, sql, basis): (Vec<u8>, String, Option<i64>) = row.map_err(plain)?;
-                let described = Source::Described { sql: &sql, is_of_this_fleet: basis.is_none() };
-                let source = basis.and_then(|id| bases.get(&id)).map_or(described, Source::Known);
-                for effect in rows::decode(&bytes).map_err(io::Error::other)? {
-                    replay.touched.push(fitter.row_of(&source, &effect));
-                    match fitter.fit(&source, &effect) {
-                        Ok(Fitted { effect, is_partial, is_checked }) => {
-                            replay.is_partial |= is_partial;
-                            replay.is_unchecked |= !is_checked;
-                            let effect = effect.filter(|it| !fitter.is_of_ended_lease(it));
-                            effect.into_iter().for_each(|it| writer.write(it, &mut buffer));
+            let (mut deletes_leased, mut is_a_clients) = (false, false);
+            self.each_effect(stamp, bases, |source, effect| {
+                replay.touched.push(fitter.row_of(source, &effect));
+                match fitter.fit(source, &effect) {
+                    Ok(Fitted { effect, is_partial, is_checked }) => {
+                        replay.is_partial |= is_partial;
+                        replay.is_unchecked |= !is_checked;
+                        let Some(effect) = effect else { return Ok(()) };
+                        match swept.bearing(fitter, &effect) {
+                            Bearing::None => is_a_clients = true,
+                            Bearing::Deletes => deletes_leased = true,
+                            Bearing::LeftOut => return Ok(()),
                         }
-                        Err(why) => _ = replay.misfit.get_or_insert(why),
+                        writer.write(effect, &mut buffer);
                     }
+                    Err(why) => _ = replay.misfit.get_or_insert(why),
                 }
-                spool.write_all(&buffer)?;
-                buffer.clear();
+                spool.write_all(&buffer).map(|()| buffer.clear())
+            })?;
+            if deletes_leased && !is_a_clients && !fitter.force {
+                replay.misfit.get_or_insert(MAY_BE_A_SWEEP.into());
             }
         }
         Ok(Replay { rows: spool.finish()?, ..replay })

@@ -48,6 +48,7 @@ fn a_node_that_starts_on_a_full_disk_answers_reads_and_takes_writes_once_there_i
         let http = &node.http;
         eventually("it answers", || http.query("", "SELECT 1").status == 200);
         assert_eq!((http.count(), &http.status()["state"]), (ROWS, &json!("read_only")));
+        assert_eq!(http.rows("SELECT self, alive FROM meshrow_members"), json!([[1, null]]));
         http.write("INSERT INTO items VALUES (0, 0)").refused(503, "not_ready", "does not take");
 
         prlimit(Some(node.pid()), Resource::Fsize, Rlimit { current: None, maximum: None })

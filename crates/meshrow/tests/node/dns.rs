@@ -230,3 +230,24 @@ fn a_zone_that_outgrows_the_memory_budget_is_given_up_until_it_has_shrunk() {
     }
     server.await_addresses("web.fleet", &["10.0.0.1"]);
 }
+
+#[test]
+fn clients_heavy_subscriptions_leave_room_for_the_zone() {
+    let server = Server::start_with(&["--memory-mb", "256"]);
+    let http = &server.node.http;
+    http.migrate(&format!("{SCHEMA}; CREATE TABLE scores (id INT PRIMARY KEY, points INT)")).ok();
+    http.write(&format!("{} INSERT INTO scores SELECT i, i % 999 FROM n", numbers(100_000))).ok();
+    http.write("INSERT INTO hosts VALUES (0, 'old', '10.0.0.1')").ok();
+    server.await_addresses("old.fleet", &["10.0.0.1"]);
+    let follow = |limit| {
+        let sql =
+            format!("SELECT points, count(*) FROM scores GROUP BY 1 ORDER BY 2, 1 LIMIT {limit}");
+        let request = http.agent.post(format!("{}/v1/subscriptions", http.url));
+        Some(request.send(json!(sql).to_string()).unwrap()).filter(|it| it.status() == 200)
+    };
+    let clients = Vec::from_iter((1..100).map_while(follow));
+    assert!(clients.len() < 99, "clients were never refused");
+    http.write(&format!("{} INSERT INTO hosts SELECT i, i, '10.0.0.2' FROM n", numbers(20_000)))
+        .ok();
+    server.await_addresses("20000.fleet", &["10.0.0.2"]);
+}

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use crate::harness::{Http, ITEMS, StopOnDrop, TestFleet, converges, eventually};
 use crate::members::await_voters;
-use crate::process::Process;
+use crate::process::{Process, any_peer_port};
 
 pub fn dir(fleet: &TestFleet, name: &str) -> PathBuf {
     fleet.node(name).unwrap().dir
@@ -336,4 +336,24 @@ fn a_new_fleet_has_seated_its_voters_once_every_node_is_healthy() {
         };
         assert_eq!(fleet.nodes().unwrap().iter().map(voters).max(), Some(nodes));
     }
+}
+
+#[test]
+fn a_retired_node_joins_again_though_its_seed_has_gone() {
+    let fleet = TestFleet::up(3, 1);
+    let (dir, peer) = (fleet.dir().join("late"), fleet.n(1));
+    let seed = format!("--seed={}", fleet.node("n0").unwrap().peer);
+    let start =
+        |at: &str| Process::start(&dir, &["--name=late", &seed, &secret(&fleet), "--peer", at]);
+    let mut node = start(&any_peer_port());
+    node.http.await_health();
+    let old = node.http.status()["member"].clone();
+    node.terminate();
+    eventually("it is retired", || peer.post("/v1/members/late/retire", "").status == 200);
+    eventually("the seed has left", || fleet.n(0).post("/v1/leave", "").status == 200);
+    fleet.kill("n0").unwrap();
+    let node = start(&node.peer);
+    eventually("it is a new member", || node.http.status()["member"] != old);
+    node.http.await_health();
+    assert!(!dir.join("rejoining").exists());
 }

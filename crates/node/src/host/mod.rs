@@ -1,6 +1,7 @@
 //! Runs the protocol engine: feeds it frames, the disk's news and the time, and does what it asks.
 
 mod exclusion;
+mod expulsion;
 mod hops;
 mod link;
 mod mail;
@@ -240,7 +241,8 @@ impl Host {
                 self.node.change_gate(|gate| gate.failed(cause));
             }
             Input::Disk(Notice::Refusing) => self.node.end_live_queries(),
-            Input::Disk(Notice::AsFound(readers)) => {
+            Input::Disk(Notice::AsFound(readers, fleet_state, member)) => {
+                self.node.show_members(Sighting::by(&fleet_state, member, &Default::default()));
                 self.node.use_readers(readers);
                 if !self.node.config().wait_for_voters {
                     self.node.change_gate(Gate::found_intact);
@@ -309,6 +311,10 @@ impl Host {
         let mut engine = Engine::new(boot, self.clock.now());
         engine.recall_bundles(bundles);
         engine.recall_dead(self.node.saved_deaths());
+        engine.set_machine(meshrow_disk::machine());
+        if let Some(fleet) = expulsion::read(&self.node.config().dir) {
+            engine.recall_expulsion(fleet);
+        }
         let saved = SavedDoubt::read(&self.node.config().dir);
         engine.recall_doubt(self.clock.steady(), saved.doubt);
         if self.node.config().trust_clock {
@@ -359,6 +365,7 @@ impl Host {
         if !running.has_been_ready && running.engine.state() == State::Ready {
             running.has_been_ready = true;
             self.node.show_members(Sighting::of(running));
+            expulsion::forget(&self.node.config().dir);
         }
         // Reads end before any peer is sent the notice. A retirement ends that too, but lets none in again.
         let is_given = running.engine.has_given_notice();
@@ -369,6 +376,7 @@ impl Host {
             }
         }
         let (mut has_left, is_leaving) = (false, running.engine.expects_retirement());
+        let fleet = running.engine.fleet_state().fleet();
         let actions = std::iter::from_fn(|| running.engine.poll());
         let mut actions = actions.inspect(|action| running.hops.on_action(action)).peekable();
         while let Some(action) = actions.next() {
@@ -395,6 +403,7 @@ impl Host {
                     "the fleet does not take this run, because its member was retired, or its disk \
                      rolled back or cloned"
                 );
+                expulsion::note(&self.node.config().dir, fleet);
             }
             match running.run.perform(action) {
                 None => {}

@@ -4,7 +4,7 @@ use meshrow_api::{ApiError, Statement};
 use meshrow_live::{Checked, Listener, Start};
 use meshrow_store::{Readers, refused};
 
-use super::{Node, ReadOptions};
+use super::{Node, ReadOptions, Urgency};
 use crate::Caller;
 
 const REFUSALS_CHANGED: &str = "this node refuses a table whose rows differ from its peers'";
@@ -50,7 +50,8 @@ impl Node {
     ) -> Result<Listener, ApiError> {
         self.await_start(&options.caller, &options.after, options.timeout).await?;
         let (caller, refusals) = (options.caller.clone(), refused::changes());
-        let checked = self.read_aside(None, move |readers, _, _| check(readers, &caller)).await?;
+        let check = move |readers: &Readers, _, _| check(readers, &caller);
+        let checked = self.read_on(&options.caller, Urgency::Usual, None, check).await?;
         still_served(refusals, self.listen_to(checked, start, &options.caller).await)
     }
 

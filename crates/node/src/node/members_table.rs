@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::MemberId;
 use meshrow_core::overlay::Peer;
 use meshrow_store::{MemberRow, set_members};
@@ -41,12 +42,18 @@ pub(super) enum Judged {
 
 impl Sighting {
     pub fn of(running: &Running) -> Self {
-        let (fleet_state, liveness) = (running.engine.fleet_state(), running.liveness());
+        let judged = Self::by(running.engine.fleet_state(), running.member, &running.liveness());
+        let (has_judged_all, peers) = (running.has_judged_members(), running.engine.peers());
+        Self { has_judged_all, peers, ..judged }
+    }
+
+    /// Without an engine, `liveness` is empty.
+    pub fn by(fleet_state: &FleetState, me: MemberId, liveness: &BTreeMap<MemberId, bool>) -> Self {
         // A join by name must find one row. So a member that is alive hides one that may not be, and
         // otherwise the last to start hides the others.
         let mut members: Vec<_> = fleet_state.members().collect();
         let rank = |id| liveness.get(&id).map_or(1, |is_alive| 2 * u8::from(*is_alive));
-        members.sort_by_key(|(id, member)| (*id == running.member, rank(*id), member.started));
+        members.sort_by_key(|(id, member)| (*id == me, rank(*id), member.started));
         let by_name: BTreeMap<_, _> =
             members.into_iter().map(|it| (&it.1.member_info.name, it)).collect();
         let rows = by_name.into_values().map(|(id, member)| MemberRow {
@@ -56,17 +63,11 @@ impl Sighting {
             id: id.to_string(),
             voter: fleet_state.voters().contains(&id),
             alive: liveness.get(&id).copied(),
-            is_self: id == running.member,
+            is_self: id == me,
             rtt_ms: None,
         });
         let dead = liveness.iter().filter(|(_, is_alive)| !**is_alive).map(|(id, _)| *id);
-        let has_judged_all = running.has_judged_members();
-        Self {
-            rows: rows.collect(),
-            dead: dead.collect(),
-            has_judged_all,
-            peers: running.engine.peers(),
-        }
+        Self { rows: rows.collect(), dead: dead.collect(), ..Self::default() }
     }
 
     fn forget_the_living(&mut self) {
@@ -122,7 +123,10 @@ impl Node {
                 _ => sighting.forget_the_living(),
             }
             let pinged = self.0.distances.lock().survey(&std::mem::take(&mut sighting.peers));
-            self.show_members(sighting.clone());
+            // Until an engine has spoken, the table keeps what the disk said.
+            if !sighting.rows.is_empty() {
+                self.show_members(sighting.clone());
+            }
             if !pinged.is_empty() {
                 let ping = self.0.engine.call(move |running| running.ping(&pinged));
                 let _ = tokio::time::timeout(PATIENCE, ping).await;

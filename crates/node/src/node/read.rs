@@ -32,6 +32,8 @@ const INLINE_SQL_BYTES: usize = 8 << 10;
 const MAX_SLOW: usize = 64;
 /// The memory budget for each of those, which covers a deep stack.
 const BUDGET_FOR_SLOW: usize = 32 << 20;
+/// The node's own jobs have this many threads besides, so that clients' queries hold up none.
+const OWN_THREADS: usize = 8;
 /// How long a query waits to be one of those.
 const QUEUE_TIME: Duration = Duration::from_secs(5);
 
@@ -52,6 +54,7 @@ pub struct ReadOptions {
 pub(super) struct Reads {
     pace: Pace,
     threads: Arc<Semaphore>,
+    own_threads: Arc<Semaphore>,
 }
 
 fn most_slow() -> usize {
@@ -60,7 +63,8 @@ fn most_slow() -> usize {
 
 impl Default for Reads {
     fn default() -> Self {
-        Self { pace: Pace::default(), threads: Arc::new(Semaphore::new(most_slow())) }
+        let [threads, own_threads] = [most_slow(), OWN_THREADS].map(|it| Semaphore::new(it).into());
+        Self { pace: Pace::default(), threads, own_threads }
     }
 }
 
@@ -73,8 +77,9 @@ impl Reads {
         tries < u8::from(is_quick) || tries < TRIES_BEFORE_A_WAIT && would_wait()
     }
 
-    async fn thread(&self) -> Result<OwnedSemaphorePermit, ApiError> {
-        let permit = timeout(QUEUE_TIME, self.threads.clone().acquire_owned()).await;
+    async fn thread(&self, caller: &Caller) -> Result<OwnedSemaphorePermit, ApiError> {
+        let threads = if caller.is_janitor() { &self.own_threads } else { &self.threads };
+        let permit = timeout(QUEUE_TIME, threads.clone().acquire_owned()).await;
         permit.ok().and_then(Result::ok).ok_or_else(|| {
             ApiError::new(
                 Code::Overloaded,
@@ -170,17 +175,24 @@ impl Node {
     ) -> Result<S, ApiError> {
         let (mut time, mut stops) = (allowed(options.timeout, RUN_TIME), 0);
         let mut has_waited = false;
+        let urgency = if options.caller.is_janitor() { Urgency::Usual } else { Urgency::Bulk };
         loop {
             let (node, query, began) = (self.clone(), query.clone(), Instant::now());
             let (mut sink, now, caller) = (new_sink(), options.time, options.caller.clone());
-            let read = self.read_on(Urgency::Bulk, Some(time), move |readers, deadline, cancel| {
-                let (mut quota, query) =
-                    (Quota::begin(INLINE_WORK / 2), (&query.0, query.1.as_deref(), &caller));
-                let _clock = clock::stop(now);
-                let outcome = readers.query_again(stops, query, deadline, Some(cancel), &mut sink);
-                node.0.reads.pace.record(shape, quota.was_kept());
-                outcome.map(|()| sink)
-            });
+            let read = self.read_on(
+                &options.caller,
+                urgency,
+                Some(time),
+                move |readers, deadline, cancel| {
+                    let (mut quota, query) =
+                        (Quota::begin(INLINE_WORK / 2), (&query.0, query.1.as_deref(), &caller));
+                    let _clock = clock::stop(now);
+                    let outcome =
+                        readers.query_again(stops, query, deadline, Some(cancel), &mut sink);
+                    node.0.reads.pace.record(shape, quota.was_kept());
+                    outcome.map(|()| sink)
+                },
+            );
             match read.await {
                 Err(error) if error.code == Code::StartOver => {
                     (time, stops) = (time.saturating_sub(began.elapsed()), stops + 1);
@@ -200,16 +212,17 @@ impl Node {
         timeout: Option<Duration>,
         read: impl FnOnce(&Readers, Instant, Arc<AtomicBool>) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        self.read_on(Urgency::Usual, timeout, read).await
+        self.read_on(Caller::unlimited(), Urgency::Usual, timeout, read).await
     }
 
-    async fn read_on<T: Send + 'static>(
+    pub(super) async fn read_on<T: Send + 'static>(
         &self,
+        caller: &Caller,
         urgency: Urgency,
         timeout: Option<Duration>,
         read: impl FnOnce(&Readers, Instant, Arc<AtomicBool>) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let thread = self.0.reads.thread().await?;
+        let thread = self.0.reads.thread(caller).await?;
         let (node, guard) = (self.clone(), CancelOnDrop::default());
         let (cancel, run_time) = (guard.0.clone(), allowed(timeout, RUN_TIME));
         let read = self.unblock_as(urgency, move || {

@@ -2,17 +2,18 @@
 //!
 //! Only a lease's holder inserts its rows. So the holder has them all when it deletes them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 use meshrow_core::lease::LeaseId;
-use meshrow_core::rows::{EffectReader, Op};
+use meshrow_core::rows::{Effect, EffectReader, EffectWriter, Op};
 use meshrow_model::{ApiError, Code};
-use meshrow_schema::Catalog;
+use meshrow_schema::{Catalog, Table};
 use rusqlite::types::ValueRef;
 
 use crate::rows::layout::Layout;
 use crate::rows::rules::Leasing;
-use crate::{Caller, Error, bound};
+use crate::{Caller, Error, Local, bound};
 
 type Holds = Box<dyn Fn(LeaseId) -> Result<bool, ApiError> + Send + Sync>;
 
@@ -36,6 +37,29 @@ pub fn check_leases(catalog: &Catalog, effects: &[u8]) -> crate::Result<()> {
         layout.leasing.map_or(Ok(()), check).map_err(Error::Client)?;
     }
     Ok(())
+}
+
+impl Local {
+    /// One of its inserts for each lease that it gives rows. A slow write's leases may end while it runs, so
+    /// its commit [checks](check_leases) these again.
+    pub fn leased_inserts(&self, catalog: &Catalog) -> crate::Result<Vec<u8>> {
+        let place = |table: &Table| {
+            let lease = table.lease_column()?.id;
+            Some((table.id, table.key.iter().position(|it| it.column == lease)?))
+        };
+        let places = BTreeMap::from_iter(catalog.tables.iter().filter_map(place));
+        let mut effects = EffectReader::new(if places.is_empty() { &[] } else { &self.rows });
+        let (mut seen, mut writer, mut inserts) =
+            (BTreeSet::new(), EffectWriter::default(), Vec::new());
+        while let Some(effect) = effects.read()? {
+            let lease = places.get(&effect.table).filter(|_| effect.op == Op::Insert);
+            let lease = lease.and_then(|at| bound(&effect.key[*at]).as_str().ok()?.parse().ok());
+            if lease.is_some_and(|id: LeaseId| seen.insert(id)) {
+                writer.write(Effect { cells: Vec::new(), ..effect.clone() }, &mut inserts);
+            }
+        }
+        Ok(inserts)
+    }
 }
 
 pub(crate) fn check_row(

@@ -39,6 +39,10 @@ impl Fleet {
         for host in self.answering() {
             let apart = self.world.hosts().filter(|it| self.sides[*it] != self.sides[host]);
             self.apart.extend(apart.map(|other| ((host, other), now)));
+            // A host that was alone comes back like one that was down, for its own readers too.
+            if self.side_of(host).count() == 1 {
+                self.apart.insert((host, host), now);
+            }
             for agent in 0..self.agents.len() {
                 self.check_agent(host, agent)?;
             }
@@ -71,7 +75,10 @@ impl Fleet {
         };
         let agent = &self.agents[number];
         let Some((lease, renewed)) = agent.lease.zip(agent.renewed) else { return Ok(()) };
-        let has_stayed = self.apart.get(&(host, agent.host)).is_none_or(|at| now > at + REUNITED);
+        let has_stayed = self
+            .apart
+            .get(&(host, agent.host))
+            .is_none_or(|at| now > at + REUNITED || host == agent.host && *at == now);
         if self.has_only_cuts && agent.died.is_none() && has_stayed && was_served {
             self.ensure(is_served, "a live agent's row blinked", host)?;
         }

@@ -55,7 +55,7 @@ impl Fleet {
         }
     }
 
-    fn kill_agent(&mut self, agent: usize) {
+    pub fn kill_agent(&mut self, agent: usize) {
         let (agent, now) = (&mut self.agents[agent], self.world.now());
         let is_paused = self.world.origin(agent.host).is_some() && !self.world.answers(agent.host);
         agent.has_sent |= agent.died.is_none() && is_paused;

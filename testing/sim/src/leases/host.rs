@@ -20,6 +20,7 @@ pub(super) struct Process {
     holder: Holder,
     janitor: Janitor,
     sweep: Sweep<Key>,
+    was_alone: bool,
     /// How many writes it has made.
     writes: usize,
     writing: Option<Writing>,
@@ -45,7 +46,8 @@ impl Fleet {
         let outlook = self.world.outlook(host);
         let known = self.processes[host].take().filter(|it| it.origin == origin);
         let (began, answered) = &mut self.presence[host];
-        if known.is_none() || now - *answered >= 2 * SECOND {
+        let is_back = known.as_ref().is_none_or(|it| it.was_alone && !outlook.is_alone);
+        if is_back || now - *answered >= 2 * SECOND {
             *began = now;
         }
         *answered = now;
@@ -57,6 +59,7 @@ impl Fleet {
             process.holder.tick(outlook.now);
         }
         process.holder.observe(&outlook);
+        process.was_alone = outlook.is_alone;
         self.renew(host, &mut process.holder)?;
         if process.writing.is_none() {
             let change = std::mem::take(&mut process.asked);
@@ -79,7 +82,7 @@ impl Fleet {
         let mut holder = Holder::new(self.world.disk(host).member, now);
         holder.match_table(now, &self.leases_of(host, holder.member()));
         let (janitor, sweep, writing, asked) = Default::default();
-        Process { origin, holder, janitor, sweep, writes: 0, writing, asked }
+        Process { origin, holder, janitor, sweep, was_alone: false, writes: 0, writing, asked }
     }
 
     /// A lease's nonce ends in its TTL.

@@ -72,7 +72,7 @@ pub struct Fleet {
     sides: Vec<usize>,
     /// When a host last failed or returned, or the network was cut or healed.
     last_fault: Micros,
-    /// When each host last began to answer after a start or a long pause, and when it last answered.
+    /// When each host last began to answer after a start, a long pause or a time alone, and when it last answered.
     presence: Vec<(Micros, Micros)>,
     /// The first of those, as it was when each presence row was made.
     born: BTreeMap<Presence, Micros>,
@@ -117,6 +117,11 @@ impl Fleet {
     pub fn spawn(&mut self, host: Host) -> usize {
         let ttl = self.rng.u64(2..=6);
         let pace = ttl * SECOND / self.rng.choice([1, 2, 3]).expect("there are three");
+        self.spawn_with(host, ttl, pace)
+    }
+
+    /// The same, for one with a TTL of so many seconds that renews at this pace.
+    pub fn spawn_with(&mut self, host: Host, ttl: u64, pace: Micros) -> usize {
         let (lease, renewed, died) = Default::default();
         self.agents.push(Agent {
             host,

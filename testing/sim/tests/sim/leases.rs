@@ -56,12 +56,7 @@ fn a_machine_that_falls_silent_is_hidden_within_ten_seconds() {
 fn a_region_that_is_cut_off_hides_its_own_dead_and_keeps_its_last_view_of_the_rest() {
     for seed in meshrow_seeds::seeds(0..2) {
         let mut fleet = Fleet::new(seed, 10).unwrap();
-        let has_no_voter = |region: &[usize; 3]| {
-            let voters = fleet.world.disk(0).fleet_state.voters();
-            region.iter().all(|host| !voters.contains(&fleet.world.disk(*host).member))
-        };
-        let mut regions = (1..10).map(|at| [3 * at, 3 * at + 1, 3 * at + 2]);
-        let region @ [reader, _, victim] = regions.find(has_no_voter).unwrap();
+        let region @ [reader, _, victim] = region_without_a_voter(&fleet);
         let agents = [reader, victim, 0].map(|host| fleet.spawn(host));
         fleet.run(3 * SECOND).unwrap();
         fleet.split_off(&region);
@@ -70,6 +65,77 @@ fn a_region_that_is_cut_off_hides_its_own_dead_and_keeps_its_last_view_of_the_re
         fleet.run(10 * SECOND).unwrap();
         assert_eq!(agents.map(|it| fleet.serves(reader, it)), [true, false, true]);
     }
+}
+
+fn region_without_a_voter(fleet: &Fleet) -> [usize; 3] {
+    let member = |host: &usize| fleet.world.disk(*host).member;
+    let voters = fleet.world.disk(0).fleet_state.voters();
+    let mut regions = (1..10).map(|at| [3 * at, 3 * at + 1, 3 * at + 2]);
+    regions.find(|it| it.iter().all(|it| !voters.contains(&member(it)))).unwrap()
+}
+
+#[test]
+fn a_machine_that_boots_in_a_cut_off_region_is_hidden_whatever_its_turn_as_janitor() {
+    for seed in meshrow_seeds::seeds(0..3) {
+        let mut fleet = Fleet::new(seed, 10).unwrap();
+        let mut region = region_without_a_voter(&fleet);
+        region.sort_by_key(|host| fleet.world.disk(*host).member);
+        let [victim, reader] = [0, 1].map(|it| region[(seed as usize % 3 + it) % 3]);
+        let agents = [reader, victim].map(|host| fleet.spawn(host));
+        fleet.run(3 * SECOND).unwrap();
+        fleet.split_off(&region);
+        fleet.run(15 * SECOND).unwrap();
+        fleet.world.reboot(victim);
+        fleet.world.boot(victim);
+        fleet.run(10 * SECOND).unwrap();
+        assert!(!fleet.world.answers(victim));
+        assert_eq!(agents.map(|it| fleet.serves(reader, it)), [true, false], "seed {seed}");
+        let member = fleet.world.disk(victim).member;
+        assert_eq!(fleet.world.liveness(reader).get(&member), Some(&false));
+        fleet.heal();
+        fleet.run(20 * SECOND).unwrap();
+        for host in fleet.world.hosts() {
+            assert_eq!(
+                fleet.world.liveness(host).get(&member),
+                Some(&true),
+                "seed {seed}: n{host}"
+            );
+        }
+    }
+}
+
+/// Whether the others, at a heal, serve an agent that died so many seconds into a cut of these hosts.
+fn comes_back(side: &[usize], dies_after: u64) -> bool {
+    let mut fleet = Fleet::new(meshrow_seeds::seed(0), 3).unwrap();
+    let [live, dying] = [(); 2].map(|()| fleet.spawn_with(side[0], 22, 15 * SECOND));
+    fleet.run(3 * SECOND).unwrap();
+    fleet.split_off(side);
+    fleet.run(dies_after * SECOND).unwrap();
+    assert!(!fleet.serves(0, dying));
+    fleet.kill_agent(dying);
+    fleet.run(5 * SECOND).unwrap();
+    fleet.heal();
+    let has_come = (0..300).any(|_| {
+        fleet.run(100 * MILLI).unwrap();
+        fleet.serves(0, dying)
+    });
+    assert!(fleet.serves(0, live));
+    has_come
+}
+
+#[test]
+fn an_agent_that_dies_while_its_machine_is_cut_off_does_not_come_back_at_the_heal() {
+    assert_eq!([10, 25, 45].map(|seconds| comes_back(&[8], seconds)), [false; 3]);
+}
+
+#[test]
+fn an_agent_that_is_not_heard_while_its_region_is_cut_off_does_not_come_back_at_the_heal() {
+    assert!(!comes_back(&[6, 7, 8], 10));
+}
+
+#[test]
+fn known_issue_an_agent_that_dies_late_in_a_cut_of_its_region_shows_at_the_heal_until_its_ttl() {
+    assert!(comes_back(&[6, 7, 8], 25));
 }
 
 #[test]

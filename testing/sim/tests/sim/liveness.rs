@@ -367,3 +367,23 @@ fn a_majority_of_a_large_region_sees_a_death_and_judges_again_after_the_heal() {
         assert_none_judged_dead(world, readers, &living)
     });
 }
+
+#[test]
+fn a_dead_machine_is_dead_to_all_while_a_joiner_has_its_address() {
+    play_abroad(|world| {
+        let victim = region(11)[2];
+        let (dead, others) = (world.disk(victim).member, all_but(world, &[victim]));
+        world.loses = Some(|it| matches!(it, Message::Join(_) | Message::CheckedJoin { .. }));
+        world.wipe(victim);
+        world.machines[victim].name = 999;
+        world.boot(victim);
+        for _ in 0..3 {
+            assert_none_dead(world, &others, &others, 10 * SECOND)?;
+            assert!(!world.answers(victim));
+            for &reader in &others {
+                assert_eq!(world.liveness(reader).get(&dead), Some(&false), "n{reader}");
+            }
+        }
+        Ok(())
+    });
+}

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::engine::node::Node;
 use crate::ids::{Address, MemberId, Micros, SECOND};
+use crate::overlay::Conduct;
 
 /// How long the order of peers by distance is kept.
 const NEAREST_LIFE: Micros = SECOND;
@@ -33,6 +34,29 @@ impl Node {
         self.circle = self.nearest.iter().filter_map(member).collect();
     }
 
+    /// What each member is doing. Whoever answers at an address is the member that started there last.
+    pub fn conducts(&self) -> impl Iterator<Item = (MemberId, Conduct)> {
+        let mut tenants = foldhash::HashMap::default();
+        for (_, member) in self.durable.members() {
+            let started = tenants.entry(member.member_info.address).or_insert(member.started);
+            *started = member.started.max(*started);
+        }
+        self.durable.members().map(move |(id, member)| {
+            let address = member.member_info.address;
+            let is_tenant =
+                address != self.member_info.address && tenants[&address] == member.started;
+            match id == self.member {
+                true => (id, Conduct::Serving),
+                false if is_tenant => (id, self.overlay.conduct(address)),
+                false => (id, Conduct::Silent),
+            }
+        })
+    }
+
+    pub fn members_that_are(&self, conduct: Conduct) -> BTreeSet<MemberId> {
+        self.conducts().filter(|it| it.1 == conduct).map(|it| it.0).collect()
+    }
+
     pub fn is_running(&self, id: MemberId) -> bool {
         self.durable.member(id).is_some_and(|member| {
             let address = member.member_info.address;
@@ -42,23 +66,12 @@ impl Node {
         })
     }
 
+    /// Those that may have a process, whether or not it serves.
     pub fn running_members(&self) -> BTreeSet<MemberId> {
-        let mut tenants = foldhash::HashMap::default();
-        for (_, member) in self.durable.members() {
-            let started = tenants.entry(member.member_info.address).or_insert(member.started);
-            *started = member.started.max(*started);
-        }
-        let running = self.durable.members().filter(|(id, member)| {
-            let address = member.member_info.address;
-            *id == self.member
-                || address != self.member_info.address
-                    && tenants[&address] == member.started
-                    && self.overlay.is_alive(address)
-        });
-        running.map(|(id, _)| id).collect()
+        self.conducts().filter(|it| it.1 != Conduct::Silent).map(|it| it.0).collect()
     }
 
-    /// The first live member of this node's group.
+    /// The first member of this node's group that serves.
     pub fn head_of_group(&self) -> Option<MemberId> {
         let region = self
             .durable
@@ -66,7 +79,8 @@ impl Node {
             .filter(|(_, it)| it.member_info.region == self.member_info.region);
         let region: Vec<_> = region.map(|(id, member)| (id, member.member_info.address)).collect();
         let group = region.chunks(GROUP).find(|it| it.iter().any(|it| it.0 == self.member))?;
-        let head = group.iter().find(|(id, at)| *id == self.member || self.overlay.is_alive(*at));
+        let serves = |at| self.overlay.conduct(at) == Conduct::Serving;
+        let head = group.iter().find(|(id, at)| *id == self.member || serves(*at));
         head.map(|(id, _)| *id)
     }
 }

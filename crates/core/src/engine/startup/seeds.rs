@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::engine::Obstacle;
+use crate::engine::{Engine, Obstacle};
 use crate::ids::{Address, FleetId, Micros, SECOND};
 
 /// After one seed has named its fleet, the others have this long to name another.
@@ -20,6 +20,15 @@ pub struct Seeds {
     first_named_at: Option<Micros>,
     /// The fleet that they agreed on.
     pub agreed: Option<FleetId>,
+    /// The fleet of which this directory was a member. Members need no seeds, so these may all have gone.
+    expelled_from: Option<FleetId>,
+}
+
+impl Engine {
+    /// Tells a new engine that this fleet has expelled the member that its directory was.
+    pub fn recall_expulsion(&mut self, fleet: FleetId) {
+        self.startup.seeds.expelled_from = Some(fleet);
+    }
 }
 
 impl Seeds {
@@ -54,7 +63,8 @@ impl Seeds {
         let mut named = self.answers.iter().filter(|(_, answer)| answer.0 != none);
         let Some((&seed, &(fleet, _))) = named.next() else {
             self.first_named_at = None;
-            return Err(Obstacle::SilentSeeds);
+            let was_member = self.expelled_from.filter(|fleet| *fleet == own && own != none);
+            return was_member.ok_or(Obstacle::SilentSeeds);
         };
         if let Some((&other, _)) = named.find(|(_, answer)| answer.0 != fleet) {
             return Err(Obstacle::SeedsDisagree(seed, other));

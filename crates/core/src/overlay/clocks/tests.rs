@@ -242,3 +242,20 @@ fn a_node_that_wakes_cut_off_believes_as_much_of_the_leap_as_it_slept() {
         assert_eq!(fleet.leads()[0], leap * 3600);
     }
 }
+
+#[test]
+fn nodes_on_one_machine_have_one_say_in_what_has_passed() {
+    let passed = |peers: &[(u32, Micros, Micros)]| {
+        let mut clocks = Clocks { machine: 1, ..Clocks::default() };
+        for (at, &(machine, wall, now)) in peers.iter().enumerate() {
+            let peer = ([10, 0, 0, at as u8], 1).into();
+            clocks.read_peer(now, peer, Reading { wall, ahead: None }, 0);
+            clocks.note_machine(peer, machine);
+        }
+        clocks.passed(2 * LATELY, 2 * EPOCH)
+    };
+    let (twin, right) = ((1, 2 * EPOCH, 2 * LATELY), (2, EPOCH, 2 * LATELY));
+    assert_eq!(passed(&[twin, right]), Some(EPOCH));
+    assert_eq!(passed(&[(2, EPOCH, 0), twin]), None, "the other machine is out of reach");
+    assert_eq!(passed(&[twin]), Some(2 * EPOCH), "the fleet has one machine");
+}

@@ -8,7 +8,7 @@ use serde_json::json;
 use super::expiry::BANS;
 use super::{Agent, HEALTHY, INSTANCES, STORED, await_rows, fleet_with, grant, insert, names};
 use crate::grants::{As, TAIL, log_in, node_with_tokens};
-use crate::harness::{BINARY, Http, Reply, eventually};
+use crate::harness::{BINARY, Http, Reply, eventually, numbers};
 use crate::process::{Process, any_peer_port, meshrow};
 use crate::{joining, live};
 
@@ -69,6 +69,8 @@ fn a_token_ends_no_lease_whose_rows_it_may_not_write() {
         Reply::of(request.header("Authorization", format!("Bearer agent{TAIL}")).call())
     };
     end(&others).refused(403, "forbidden", "may not write routes");
+    end(&own).refused(413, "too_large", "max_rows=3");
+    agent.write("DELETE FROM health WHERE host = 'a'").ok();
     end(&own).ok();
     assert_eq!(
         ops.query("SELECT host FROM routes UNION ALL SELECT host FROM health").rows(),
@@ -115,7 +117,7 @@ fn dumps_and_backups_keep_the_options_and_give_another_fleet_no_lease() {
     let works = |copy: &Http| {
         await_rows(std::slice::from_ref(copy), STORED, &[]);
         let _agent = Agent::start(copy, "new", 60);
-        assert_eq!(copy.rows(HEALTHY), names(&["new"]));
+        await_rows(std::slice::from_ref(copy), HEALTHY, &["new"]);
         copy.write("INSERT INTO bans VALUES ('old', '2020-01-01')").ok();
         await_rows(std::slice::from_ref(copy), "SELECT ip FROM bans", &["long"]);
     };
@@ -137,6 +139,8 @@ fn dumps_and_backups_keep_the_options_and_give_another_fleet_no_lease() {
     assert!(meshrow("init", &restored, &["--from-existing"]).status().unwrap().success());
     let founded = Process::start(&restored, &[]);
     founded.http.await_health();
+    let leased = "SELECT lease FROM instances UNION ALL SELECT id FROM meshrow_live_leases";
+    assert_eq!(founded.http.rows(leased), names(&[]));
     works(&founded.http);
 }
 
@@ -167,6 +171,32 @@ fn a_replay_brings_back_no_lease_of_a_retired_member() {
         UNION ALL SELECT member FROM meshrow_presence";
     assert_eq!(node.rows(all), names(&[]));
     super::renew(&node, &id).refused(410, "lease_gone", "has ended");
+}
+
+#[test]
+fn a_replay_deletes_no_row_of_a_holder_that_only_the_losing_side_retired() {
+    let fleet = fleet_with(3, 1, INSTANCES);
+    let (peer, node) = (fleet.n(0), fleet.n(2));
+    let agent = Agent::start(&peer, "shop", 60);
+    // So many take several sweeps, of which only the first deletes the lease too.
+    let rows = format!("INSERT INTO instances SELECT i, '', '{}' FROM n", agent.id);
+    peer.write(&format!("{} {rows}", numbers(2500))).ok();
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    eventually("n2 has used force", || {
+        node.post("/v1/members/n0/retire?force=true&gone=n1", "").status == 200
+    });
+    eventually("n1 is retired too", || node.post("/v1/members/n1/retire", "").status == 200);
+    await_rows(std::slice::from_ref(&node), STORED, &[]);
+    node.write("INSERT INTO items VALUES (1, 1)").ok();
+    let old = node.status()["member"].clone();
+    eventually("n2 is retired", || peer.post("/v1/members/n2/retire?force=true", "").status == 200);
+    fleet.heal().unwrap();
+    eventually("it is a new member", || node.status()["member"] != old);
+    node.await_health();
+    let outcome = node.post("/v1/stranded/replay", "").ok();
+    assert_eq!((&outcome["skipped"], node.count()), (&json!(0), 1), "{outcome}");
+    assert_eq!(node.rows("SELECT count(*) FROM instances"), json!([[2501]]));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Leases: their requests, and who may write their rows.
 
+mod apart;
 mod beside;
 mod command;
 mod example;

@@ -5,18 +5,16 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code};
 use meshrow_core::ids::{MemberId, Micros, OriginId};
-use meshrow_core::lease::{Holder, MAX_STEP};
+use meshrow_core::lease::{Holder, LeaseId, MAX_STEP};
 use tokio::time::{sleep, timeout};
 
 use super::tables::{self, Tables, lease_in};
-use super::{IDLE_ROUND, Job, Node};
+use super::{IDLE_ROUND, Job, Node, Pause};
 use crate::gate::Gate;
 
 const TICK: Duration = Duration::from_micros(MAX_STEP * 2 / 5);
 /// How often all of the node's leases are read, to find those that a late write has brought.
 const READING_GAP: Duration = Duration::from_secs(10);
-/// The most leases that one transaction ends.
-const ENDED_TOGETHER: usize = 500;
 
 pub(super) struct Holding {
     pub holder: Holder,
@@ -24,6 +22,8 @@ pub(super) struct Holding {
     has_voice: bool,
     /// Whether the member had a presence row at the last look.
     pub is_present: bool,
+    /// While the leases are being read, those that have been deleted since. The read may still have them.
+    deleted_meanwhile: Option<Vec<LeaseId>>,
 }
 
 impl Holding {
@@ -32,6 +32,11 @@ impl Holding {
         if self.has_voice {
             self.holder.tick(now);
         }
+    }
+
+    pub fn deleted(&mut self, ids: &[LeaseId]) {
+        self.holder.deleted(ids);
+        self.deleted_meanwhile.iter_mut().for_each(|it| it.extend(ids));
     }
 
     /// Whether a new presence row would do no harm.
@@ -68,85 +73,100 @@ impl Node {
         loop {
             let has_read = self.0.leases.has_read.notified();
             let answers = self.admit(Gate::admits_writes).is_ok();
-            match self.holding(|it| answers.then(|| it.tick(self.lease_time()))) {
+            let tick = |it: &mut Holding| {
+                it.tick(self.lease_time());
+                if it.holder.ended().next().is_some() {
+                    self.hurry(Job::Ending);
+                }
+            };
+            match self.holding(|it| answers.then(|| tick(it))) {
                 Ok(_) => sleep(TICK).await,
                 Err(_) => _ = timeout(IDLE_ROUND, has_read).await,
             }
         }
     }
 
-    pub(super) async fn hold_leases(&self) {
-        let mut last_reading = None;
-        loop {
-            let pause = self.end_round(Job::Holder, self.hold(&mut last_reading).await);
-            let _ = timeout(pause, self.0.leases.hurry.notified()).await;
-        }
-    }
-
     /// `last_reading` has the time and the schema's number.
-    async fn hold(&self, last_reading: &mut Option<(Instant, u64)>) -> Result<bool, ApiError> {
-        let (number, tables) = (self.schema_number(), self.swept_tables().await?);
+    pub(super) async fn keep_reading(
+        &self,
+        tables: &Tables,
+        last_reading: &mut Option<(Instant, u64)>,
+    ) -> Pause {
         if !tables.has_leases {
             *self.0.leases.holding.lock() = None;
-            return Ok(false);
+            return Pause::Idle;
         }
-        let (outlook, member, origin) = self.outlook().await?;
-        let is_new_run = {
-            let mut holding = self.0.leases.holding.lock();
-            holding.take_if(|it| it.origin != origin);
-            holding.is_none()
-        };
-        let is_recent = |(at, of): (Instant, _)| of == number && at.elapsed() < READING_GAP;
-        if is_new_run || !last_reading.is_some_and(is_recent) {
-            self.read_leases(&tables, (member, origin), outlook.has_voice).await?;
-            *last_reading = Some((Instant::now(), number));
+        let is_recent = |(at, of): (Instant, _)| of == tables.number && at.elapsed() < READING_GAP;
+        if self.holding(|_| ()).is_ok() && last_reading.is_some_and(is_recent) {
+            return Pause::Round;
         }
-        self.holding(|it| {
+        let Some((outlook, member, origin)) = self.outlook().await else { return Pause::Round };
+        let read = |_| self.read_leases((member, origin), outlook.has_voice);
+        if self.try_step("read its leases", 1, read).await.is_ok() {
+            *last_reading = Some((Instant::now(), tables.number));
+            self.hurry(Job::Showing);
+            for table in &tables.leased {
+                let what = format!("search {} for the rows of ended leases", table.name);
+                let orphans =
+                    self.try_step(&what, 1, |_| self.look_up(table.orphans(member))).await;
+                let orphans = orphans.iter().flatten().filter_map(|row| lease_in(row));
+                let _ = self.holding(|it| orphans.for_each(|id| it.holder.end(id)));
+            }
+        }
+        Pause::Round
+    }
+
+    async fn read_leases(
+        &self,
+        (member, origin): (MemberId, OriginId),
+        has_voice: bool,
+    ) -> Result<(), ApiError> {
+        let began = self.lease_time();
+        let _ = self.holding(|it| it.deleted_meanwhile = Some(Vec::new()));
+        let rows = self.look_up(tables::leases_of(member)).await?;
+        let lease = |row: &Vec<_>| Some((lease_in(row)?.nonce, row[1].as_i64()?.unsigned_abs()));
+        let mut leases: BTreeMap<_, _> = rows.iter().filter_map(lease).collect();
+        let mut holding = self.0.leases.holding.lock();
+        holding.take_if(|it| it.origin != origin);
+        let holding = holding.get_or_insert_with(|| Holding {
+            holder: Holder::new(member, self.lease_time()),
+            origin,
+            has_voice,
+            is_present: false,
+            deleted_meanwhile: None,
+        });
+        for id in holding.deleted_meanwhile.take().unwrap_or_default() {
+            leases.remove(&id.nonce);
+        }
+        holding.holder.match_table(began, &leases);
+        self.0.leases.has_read.notify_waiters();
+        Ok(())
+    }
+
+    pub(super) async fn keep_presence(&self, tables: &Tables) -> Pause {
+        let Some((outlook, member, origin)) = self.outlook().await else { return Pause::Round };
+        self.0.leases.holding.lock().take_if(|it| it.origin != origin);
+        let observed = self.holding(|it| {
             it.has_voice = outlook.has_voice;
             it.holder.observe(&outlook);
-        })?;
-        let ended = self.holding(|it| Vec::from_iter(it.holder.ended().take(ENDED_TOGETHER)))?;
-        if !ended.is_empty() {
-            self.tend(&tables, tables.end(&ended)).await?;
-            self.holding(|it| it.holder.deleted(&ended))?;
-            self.0.leases.hurry.notify_one();
+        });
+        if observed.is_ok() {
+            let _ = self.try_step("show its leases", 1, |_| self.show_leases(tables, member)).await;
         }
+        Pause::Round
+    }
+
+    async fn show_leases(&self, tables: &Tables, member: MemberId) -> Result<(), ApiError> {
         let is_present = !self.look_up(tables::presence_of(member)).await?.is_empty();
         let wanted = self.holding(|it| {
             it.is_present = is_present;
             // A pause may have just ended.
             it.tick(self.lease_time());
             it.holder.wants_presence(is_present).filter(|_| it.has_voice)
-        })?;
-        if let Some(fears) = wanted {
-            self.tend(&tables, vec![tables::absent(member), tables::present(member)]).await?;
-            self.holding(|it| it.holder.replaced(fears))?;
-        }
-        Ok(true)
-    }
-
-    async fn read_leases(
-        &self,
-        tables: &Tables,
-        (member, origin): (MemberId, OriginId),
-        has_voice: bool,
-    ) -> Result<(), ApiError> {
-        let began = self.lease_time();
-        let rows = self.look_up(tables::leases_of(member)).await?;
-        let lease = |row: &Vec<_>| Some((lease_in(row)?.nonce, row[1].as_i64()?.unsigned_abs()));
-        let leases: BTreeMap<_, _> = rows.iter().filter_map(lease).collect();
-        {
-            let mut holding = self.0.leases.holding.lock();
-            let holder = || Holder::new(member, self.lease_time());
-            let new = || Holding { holder: holder(), origin, has_voice, is_present: false };
-            holding.get_or_insert_with(new).holder.match_table(began, &leases);
-        }
-        self.0.leases.has_read.notify_waiters();
-        for table in &tables.leased {
-            // A table that the node refuses, as damaged, holds up no other.
-            let orphans = self.look_up(table.orphans(member)).await.unwrap_or_default();
-            let orphans = orphans.iter().filter_map(|row| lease_in(row));
-            self.holding(|it| orphans.for_each(|id| it.holder.end(id)))?;
+        });
+        if let Ok(Some(fears)) = wanted {
+            self.tend(tables, vec![tables::absent(member), tables::present(member)]).await?;
+            let _ = self.holding(|it| it.holder.replaced(fears));
         }
         Ok(())
     }

@@ -5,44 +5,33 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
+use meshrow_api::Value;
 use meshrow_api::words::span;
-use meshrow_api::{ApiError, Value};
-use meshrow_core::lease::{Duty, Janitor, Sweep};
+use meshrow_core::ids::{MemberId, Micros};
+use meshrow_core::lease::{Duty, Janitor, Presence, Sweep, Verdicts};
 use meshrow_store::clock;
 use meshrow_values::timestamp_of;
-use tokio::time::sleep;
 
-use super::tables::{self, Swept, Tables, lease_in, presence_in};
-use super::{Job, Node};
+use super::steps::Deleted;
+use super::tables::{self, BATCH, Swept, Tables, lease_in, presence_in};
+use super::{Job, Node, Pause};
 
 /// How often the tables are searched for the rows of members that have gone.
 const SEARCH_GAP: Duration = Duration::from_secs(2);
 /// Rows that are this many seconds overdue draw a warning.
 const LONG_OVERDUE: u64 = 300;
 
+/// What a job remembers between its rounds.
 #[derive(Default)]
-struct Rounds {
+pub(super) struct Rounds {
     janitor: Janitor,
     /// By table.
     sweeps: HashMap<u32, Sweep<Vec<Value>>>,
     is_on_duty: bool,
     searched: Option<Instant>,
-    /// The last round has left rows that are due.
-    has_more: bool,
 }
 
 impl Node {
-    pub(super) async fn be_janitor(&self, job: Job) {
-        let mut rounds = Rounds::default();
-        loop {
-            let began = Instant::now();
-            let pause = self.end_round(job, self.janitors_round(job, &mut rounds).await);
-            // A long sweep takes half of the time, here and so on each peer.
-            let has_more = std::mem::take(&mut rounds.has_more);
-            sleep(if has_more { began.elapsed().min(pause) } else { pause }).await;
-        }
-    }
-
     /// How long ago the earliest deadline of any row passed.
     pub(in crate::node) fn overdue_seconds(&self) -> u64 {
         self.0.leases.overdue_seconds.iter().map(|it| it.load(Relaxed)).max().unwrap_or(0)
@@ -57,86 +46,128 @@ impl Node {
         ))
     }
 
-    async fn janitors_round(&self, job: Job, rounds: &mut Rounds) -> Result<bool, ApiError> {
-        let tables = self.swept_tables().await?;
-        let expiring =
-            tables.expiring.iter().filter(|it| it.is_linearizable == (job == Job::ByLeader));
-        let (expiring, has_leases) =
-            (Vec::from_iter(expiring), tables.has_leases && job == Job::Janitor);
-        if !has_leases && expiring.is_empty() {
-            self.0.leases.overdue_seconds[job as usize].store(0, Relaxed);
-            return Ok(false);
-        }
-        // The rows are read first, so that the outlook is no older than they are.
-        let (mut presences, mut holders) = (None, None);
-        if rounds.is_on_duty && has_leases {
-            let rows = self.look_up(tables::presences()).await?;
-            let rows =
-                presences.insert(Vec::from_iter(rows.iter().filter_map(|it| presence_in(it))));
-            if rounds.searched.is_none_or(|at| at.elapsed() >= SEARCH_GAP) {
-                let found = holders.insert(BTreeSet::from_iter(rows.iter().map(|it| it.member)));
-                for query in tables.holders() {
-                    let leases = self.look_up(query).await.unwrap_or_default();
-                    found.extend(leases.iter().filter_map(|row| Some(lease_in(row)?.holder)));
-                }
-                rounds.searched = Some(Instant::now());
+    /// Read the rows first, so that the outlook is no older than they are.
+    async fn duty(&self, rounds: &mut Rounds) -> Option<(Micros, Duty)> {
+        let duty = self.outlook().await.and_then(|(it, ..)| Some((it.now, it.duty?)));
+        rounds.is_on_duty = duty.is_some();
+        duty
+    }
+
+    async fn presences(&self) -> Option<Vec<Presence>> {
+        let read = |_| self.look_up(tables::presences());
+        let rows = self.try_step("read which members show their leases", 1, read).await.ok()?;
+        Some(rows.iter().filter_map(|it| presence_in(it)).collect())
+    }
+
+    pub(super) async fn hide_the_dead(&self, tables: &Tables, rounds: &mut Rounds) -> Pause {
+        let rows = if rounds.is_on_duty { self.presences().await } else { None };
+        if let Some(((now, duty), rows)) = self.duty(rounds).await.zip(rows) {
+            let Verdicts { hidden, doubted } = rounds.janitor.judge(now, &duty, &rows);
+            if !doubted.is_empty() {
+                self.0.engine.call(move |it| it.engine.doubt_deaths(&doubted)).await;
+            }
+            if !hidden.is_empty() {
+                let hide =
+                    |_| self.tend(tables, hidden.iter().copied().map(tables::hide).collect());
+                let _ = self.try_step("hide the leases of dead members", 1, hide).await;
             }
         }
-        let (outlook, ..) = self.outlook().await?;
-        rounds.is_on_duty = outlook.duty.is_some();
-        if let Some((duty, rows)) = outlook.duty.as_ref().zip(presences) {
-            let verdicts = rounds.janitor.judge(outlook.now, duty, &rows);
-            if !verdicts.doubted.is_empty() {
-                self.0.engine.call(move |it| it.engine.doubt_deaths(&verdicts.doubted)).await;
-            }
-            if !verdicts.hidden.is_empty() {
-                self.tend(&tables, verdicts.hidden.into_iter().map(tables::hide).collect()).await?;
+        Pause::Round
+    }
+
+    pub(super) async fn clear_the_departed(&self, tables: &Tables, rounds: &mut Rounds) -> Pause {
+        if !rounds.is_on_duty {
+            return self.duty(rounds).await.map_or(Pause::Idle, |_| Pause::None);
+        }
+        if rounds.searched.is_some_and(|at| at.elapsed() < SEARCH_GAP) {
+            return Pause::Idle;
+        }
+        rounds.searched = Some(Instant::now());
+        let presences = self.presences().await.into_iter().flatten();
+        let mut holders = BTreeSet::from_iter(presences.map(|it| it.member));
+        for table in tables.with_leases() {
+            let what = format!("search {} for the rows of retired members", table.name);
+            let leases = self.try_step(&what, 1, |_| self.look_up(table.holders())).await;
+            holders.extend(leases.iter().flatten().filter_map(|row| Some(lease_in(row)?.holder)));
+        }
+        let Some((now, duty)) = self.duty(rounds).await else { return Pause::Idle };
+        for member in rounds.janitor.departed(now, &duty, &holders) {
+            if self.clear(tables, member).await {
+                rounds.searched = None;
             }
         }
-        if let Some((duty, holders)) = outlook.duty.as_ref().zip(holders) {
-            for member in rounds.janitor.departed(outlook.now, duty, &holders) {
-                let results = self.tend(&tables, tables.clear(member)).await?.results;
-                if results.iter().any(|it| it.rows_affected >= tables::BATCH) {
-                    (rounds.has_more, rounds.searched) = (true, None);
-                }
-            }
+        rounds.searched.map_or(Pause::Breath, |_| Pause::Idle)
+    }
+
+    /// Deletes some of what a member has left behind, and says whether there may be more.
+    async fn clear(&self, tables: &Tables, member: MemberId) -> bool {
+        let has_more = |it: Deleted| it.has_more.contains(&true);
+        let whole = |batch| {
+            let rows = tables.with_leases().map(|it| it.clear(member, batch));
+            ([tables::absent(member)].into_iter().chain(rows).collect(), batch)
+        };
+        let what = "delete all that a retired member has left";
+        if let Ok(deleted) = self.delete(what, (tables, BATCH), whole).await {
+            return has_more(deleted);
         }
+        let hide = |_| self.tend(tables, vec![tables::absent(member)]);
+        let _ = self.try_step("hide the leases of retired members", 1, hide).await;
+        let mut any_has_more = false;
+        for table in tables.with_leases() {
+            let what = format!("delete the rows of retired members from {}", table.name);
+            let part = |batch| (vec![table.clear(member, batch)], batch);
+            any_has_more |= self.delete(&what, (tables, BATCH), part).await.is_ok_and(has_more);
+        }
+        any_has_more
+    }
+
+    pub(super) async fn sweep_all(&self, tables: &Tables, job: Job, rounds: &mut Rounds) -> Pause {
+        let is_mine = |it: &&Swept| it.is_linearizable == (job == Job::ByLeader);
+        let expiring = Vec::from_iter(tables.expiring.iter().filter(is_mine));
         rounds.sweeps.retain(|id, _| expiring.iter().any(|it| it.id == *id));
-        let (mut overdue, mut outcome) = (0, Ok(true));
+        let (mut overdue, mut pause, mut duty) = (0, Pause::Idle, None);
+        if !expiring.is_empty() {
+            (pause, duty) = (Pause::Round, self.duty(rounds).await.map(|it| it.1));
+        }
         for table in expiring {
-            // One table's failure holds up no other.
-            match self.sweep(rounds, (&tables, table), outlook.duty.as_ref()).await {
-                Ok(seconds) => overdue = overdue.max(seconds),
-                Err(error) => outcome = Err(error),
+            let sweep = rounds.sweeps.entry(table.id).or_default();
+            if let Some((seconds, has_more)) = self.sweep(sweep, tables, table, &duty).await {
+                overdue = overdue.max(seconds);
+                pause = if has_more { Pause::Breath } else { pause };
             }
         }
         self.0.leases.overdue_seconds[job as usize].store(overdue, Relaxed);
-        outcome
+        pause
     }
 
-    /// Gives the seconds by which the table's oldest row is then overdue.
+    /// Gives the seconds by which the table's oldest row is then overdue, and whether to go on soon.
     async fn sweep(
         &self,
-        rounds: &mut Rounds,
-        (tables, table): (&Tables, &Swept),
-        duty: Option<&Duty>,
-    ) -> Result<u64, ApiError> {
-        let mut oldest = self.look_up(table.oldest()).await?.pop();
-        if let Some((duty, passed)) = duty.and_then(|it| Some((it, it.passed?))) {
+        sweep: &mut Sweep<Vec<Value>>,
+        tables: &Tables,
+        table: &Swept,
+        duty: &Option<Duty>,
+    ) -> Option<(u64, bool)> {
+        let search = format!("search {} for rows that have expired", table.name);
+        let search = || self.try_step(&search, 1, |_| self.look_up(table.oldest()));
+        let (mut oldest, mut has_more) = (search().await.ok()?.pop(), false);
+        if let Some((duty, passed)) = duty.as_ref().and_then(|it| Some((it, it.passed?))) {
             let passed = timestamp_of(SystemTime::UNIX_EPOCH + Duration::from_micros(passed));
             let expired = |row: &Option<Vec<Value>>| {
                 row.clone().filter(|row| row[0].as_str() <= passed.as_str())
             };
-            let sweep = rounds.sweeps.entry(table.id).or_default();
-            if sweep.is_due(self.lease_time(), duty, expired(&oldest)) {
-                self.tend(tables, vec![table.expire(passed.clone())]).await?;
-                oldest = self.look_up(table.oldest()).await?.pop();
+            let what = format!("delete the expired rows of {}", table.name);
+            let expire = |batch| (vec![table.expire(passed.clone(), batch)], batch);
+            if sweep.is_due(self.lease_time(), duty, expired(&oldest))
+                && self.delete(&what, (tables, BATCH), expire).await.is_ok()
+            {
+                oldest = search().await.ok()?.pop();
                 sweep.swept(expired(&oldest));
-                rounds.has_more |= expired(&oldest).is_some();
+                has_more = expired(&oldest).is_some();
             }
         }
         let now = clock::time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let deadline = oldest.and_then(|row| row[1].as_i64()).unwrap_or(i64::MAX);
-        Ok((now.as_secs() as i64).saturating_sub(deadline).max(0) as u64)
+        Some(((now.as_secs() as i64).saturating_sub(deadline).max(0) as u64, has_more))
     }
 }

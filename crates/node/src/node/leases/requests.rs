@@ -1,16 +1,17 @@
 //! Clients' requests to take, renew and end a lease.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use meshrow_api::{ApiError, Code, LeaseReply, Statement, WriteReply};
+use meshrow_api::{ApiError, Code, LeaseReply, WriteReply};
 use meshrow_core::lease::{LeaseId, TTLS};
 use meshrow_store::Caller;
 use tokio::time::timeout;
 
-use super::Node;
 use super::holding::Holding;
 use super::tables::{self, Tables};
+use super::{Job, Node};
 use crate::gate::Gate;
 
 /// The most that one node holds.
@@ -39,20 +40,32 @@ impl Node {
             ApiError::new(Code::BadRequest, error)
         })?;
         let look = |it: &mut Holding| {
-            (it.holder.member(), it.holder.count(), !it.is_present && it.may_show())
+            (
+                it.holder.member(),
+                it.holder.count(),
+                (!it.is_present && it.may_show()).then(|| it.holder.fears()),
+            )
         };
-        let (holder, count, needs_presence) = self.answer_as_holder(look).await?;
+        let (holder, count, fears) = self.answer_as_holder(look).await?;
         if count >= MAX_LEASES {
             let error = format!("a node holds at most {MAX_LEASES} leases");
             return Err(ApiError::new(Code::TooLarge, error));
         }
         caller.charge_one_row()?;
         let id = LeaseId { holder, nonce: fastrand::u64(..) };
-        let presence = needs_presence.then(|| tables::present(holder));
+        let presence = fears.map(|_| tables::present(holder));
         let statements = Vec::from_iter([tables::grant(id, ttl)].into_iter().chain(presence));
         // If the client hangs up here, the next reading of the table finds the lease.
-        let token = self.tend_on_any_schema(|_| statements.clone()).await?.token;
-        self.holding(|it| it.holder.grant(self.lease_time(), id, ttl))?;
+        let statements = &statements;
+        let write =
+            |tables: Arc<Tables>| async move { self.tend(&tables, statements.clone()).await };
+        let WriteReply { token, results, .. } = self.on_any_schema(write).await?;
+        let is_new_row = results.get(1).is_some_and(|it| it.rows_affected > 0);
+        self.holding(|it| {
+            // A needless second row could be lost in a cut, and show a dead agent at the heal.
+            fears.filter(|_| is_new_row).inspect(|fears| it.holder.replaced(*fears));
+            it.holder.grant(self.lease_time(), id, ttl);
+        })?;
         Ok(LeaseReply { id: id.to_string(), ttl, token: Some(token) })
     }
 
@@ -68,16 +81,37 @@ impl Node {
     pub async fn end_lease(&self, id: &str, caller: &Caller) -> Result<WriteReply, ApiError> {
         let tables = self.tables_for(caller).await?.ok_or_else(gone)?;
         let id = id.parse().map_err(|()| gone())?;
-        for table in tables.leased.iter().filter(|it| !caller.may_write(&it.name)) {
-            if !self.look_up(table.any_row_of(id)).await?.is_empty() {
-                caller.check_write(&table.name)?;
-            }
-        }
+        self.answer_as_holder(|it| it.holder.has_rows_of(id))
+            .await?
+            .then_some(())
+            .ok_or_else(gone)?;
+        self.charge_for_end(&tables, id, caller).await?;
         self.answer_as_holder(|it| it.holder.has_rows_of(id).then(|| it.holder.end(id)))
             .await?
             .ok_or_else(gone)?;
-        let reply = self.tend_on_any_schema(|tables| tables.end(&[id])).await?;
-        Ok(WriteReply { results: Vec::new(), ..reply })
+        let end = |tables: Arc<Tables>| async move { self.end_whole_lease(&tables, id).await };
+        Ok(WriteReply { results: Vec::new(), ..self.on_any_schema(end).await? })
+    }
+
+    /// Holds a caller to the grants and limits that it would meet if it deleted the lease's rows itself.
+    async fn charge_for_end(
+        &self,
+        tables: &Tables,
+        id: LeaseId,
+        caller: &Caller,
+    ) -> Result<(), ApiError> {
+        let limit = caller.grants().max_rows.or(caller.grants().rows_per_second);
+        let (most, mut rows) = (limit.map_or(0, |it| it.get()), 0);
+        for table in tables.leased.iter().filter(|it| most > 0 || !caller.may_write(&it.name)) {
+            let counted = self.look_up(table.count_of(id, most.saturating_add(1))).await?;
+            let count = counted[0][0].as_i64().unwrap_or(0).unsigned_abs();
+            if count > 0 {
+                caller.check_write(&table.name)?;
+            }
+            rows += count;
+        }
+        caller.check_size(rows)?;
+        caller.charge(rows, &AtomicU64::new(0))
     }
 
     /// Gives nothing if no table has leases. A caller must be free to write one of those that have.
@@ -95,7 +129,7 @@ impl Node {
     ) -> Result<T, ApiError> {
         let has_read = self.0.leases.has_read.notified();
         if self.holding(|_| ()).is_err() {
-            self.0.leases.hurry.notify_one();
+            self.hurry(Job::Reading);
             let _ = timeout(READING_TIME, has_read).await;
         }
         self.holding(|it| {
@@ -105,14 +139,13 @@ impl Node {
         })
     }
 
-    async fn tend_on_any_schema(
+    async fn on_any_schema<F: Future<Output = Result<WriteReply, ApiError>>>(
         &self,
-        statements: impl Fn(&Tables) -> Vec<Statement>,
+        write: impl Fn(Arc<Tables>) -> F,
     ) -> Result<WriteReply, ApiError> {
         let mut tries = 1..TRIES;
         loop {
-            let tables = self.swept_tables().await?;
-            match self.tend(&tables, statements(&tables)).await {
+            match write(self.swept_tables().await?).await {
                 Err(error) if error.code == Code::Conflict && tries.next().is_some() => {
                     *self.0.leases.tables.lock() = None;
                 }

@@ -17,8 +17,12 @@ use crate::{Node, ReadOptions, WriteOptions};
 pub(super) const BATCH: u64 = 1000;
 
 pub(super) struct Tables {
+    /// That of the decree which made the schema.
+    pub number: u64,
     version: u64,
     pub has_leases: bool,
+    /// `meshrow_leases` itself.
+    pub leases: Swept,
     pub leased: Vec<Swept>,
     pub expiring: Vec<Swept>,
 }
@@ -31,71 +35,36 @@ pub(super) struct Swept {
     /// These three are SQL.
     table: String,
     column: String,
+    /// With the collations that tell its rows apart, which need not be the columns' own.
     key: String,
 }
 
 impl Tables {
-    fn of(catalog: &Catalog) -> Self {
+    fn of(number: u64, catalog: &Catalog) -> Self {
         let with = |column: fn(&Table) -> Option<&Column>| {
             Vec::from_iter(catalog.tables.iter().filter_map(|it| Some(Swept::of(it, column(it)?))))
         };
+        let [name, table, column, key] = [LEASES, LEASES, "id", "id"].map(String::from);
         Self {
+            number,
             version: catalog.version,
             has_leases: catalog.has_leases(),
+            leases: Swept { id: 0, name, is_linearizable: false, table, column, key },
             leased: with(Table::lease_column),
             expiring: with(Table::deadline_column),
         }
     }
 
-    /// Deletes these leases with their rows.
-    pub fn end(&self, ids: &[LeaseId]) -> Vec<Statement> {
-        let (marks, all) = (vec!["?"; ids.len()].join(","), self.with_leases());
-        let delete = |(table, column)| {
-            let ids = ids.iter().map(|id| id.to_string().into());
-            Statement::new(format!("DELETE FROM {table} WHERE {column} IN ({marks})"), ids)
-        };
-        all.map(delete).collect()
-    }
-
-    /// Each table that names leases, with its column. That of the leases themselves is last.
-    fn with_leases(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.leased.iter().map(|it| (&*it.table, &*it.column)).chain([(LEASES, "id")])
-    }
-
-    /// Each gives one lease of every member that has a row in one table, skipping from one to the next.
-    pub fn holders(&self) -> impl Iterator<Item = Statement> {
-        self.with_leases().map(|(table, column)| {
-            let least = format!("SELECT min(t.{column}) FROM main.{table} t");
-            let next = format!("{least} WHERE t.{column} > substr(found.id, 1, 16) || '~'");
-            let all = format!("{least} UNION ALL SELECT ({next}) FROM found WHERE id NOT NULL");
-            let sql =
-                format!("WITH RECURSIVE found (id) AS ({all}) SELECT id FROM found LIMIT 100000");
-            Statement::new(sql, [])
-        })
-    }
-
-    /// Deletes some of what a member that has gone left behind. Its leases go first, which hides the rest.
-    pub fn clear(&self, member: MemberId) -> Vec<Statement> {
-        let leases = Swept {
-            id: 0,
-            name: LEASES.into(),
-            is_linearizable: false,
-            table: LEASES.into(),
-            column: "id".into(),
-            key: "id".into(),
-        };
-        let delete =
-            |it: &Swept| it.delete(&format!("{} BETWEEN ? AND ?", it.column), bounds(member));
-        [absent(member), delete(&leases)]
-            .into_iter()
-            .chain(self.leased.iter().map(delete))
-            .collect()
+    /// Each table that names leases. That of the leases themselves is first, since it hides the rest.
+    pub fn with_leases(&self) -> impl Iterator<Item = &Swept> {
+        [&self.leases].into_iter().chain(&self.leased)
     }
 }
 
 impl Swept {
     fn of(table: &Table, column: &Column) -> Self {
-        let key = Vec::from_iter(table.key_columns().map(|it| quote(&it.name))).join(", ");
+        let key = table.key_columns().zip(&table.key);
+        let key = key.map(|(it, part)| format!("{} COLLATE {}", quote(&it.name), part.collation));
         let (name, is_linearizable) = (table.name.clone(), table.is_linearizable());
         Self {
             id: table.id,
@@ -103,19 +72,38 @@ impl Swept {
             name,
             is_linearizable,
             column: quote(&column.name),
-            key,
+            key: Vec::from_iter(key).join(", "),
         }
     }
 
-    fn delete(&self, condition: &str, params: impl IntoIterator<Item = Value>) -> Statement {
+    /// Deletes at `most` so many of the rows whose column passes the `test`, least first.
+    fn delete(&self, test: &str, params: impl IntoIterator<Item = Value>, most: u64) -> Statement {
         let Self { table, column, key, .. } = self;
-        let some =
-            format!("SELECT {key} FROM {table} WHERE {condition} ORDER BY {column} LIMIT {BATCH}");
-        // Without the outer query, SQLite would scan the table for the keys.
-        Statement::new(
-            format!("DELETE FROM {table} WHERE ({key}) IN (SELECT * FROM ({some}))"),
-            params,
-        )
+        let some = format!(
+            "SELECT {key} FROM {table} WHERE {column} {test} ORDER BY {column} LIMIT {most}"
+        );
+        // Without the outer query, SQLite would scan the table for the keys. Without the `+`, it might go
+        // through all the rows that pass.
+        let sql = format!(
+            "DELETE FROM {table} WHERE ({key}) IN (SELECT * FROM ({some})) AND +{column} {test}"
+        );
+        Statement::new(sql, params)
+    }
+
+    /// Deletes rows of these leases.
+    pub fn end(&self, ids: &[LeaseId], most: u64) -> Statement {
+        let marks = Vec::from_iter((1..=ids.len()).map(|at| format!("?{at}"))).join(",");
+        self.delete(&format!("IN ({marks})"), ids.iter().map(|id| id.to_string().into()), most)
+    }
+
+    /// Deletes rows of any of this member's leases.
+    pub fn clear(&self, member: MemberId, most: u64) -> Statement {
+        self.delete("BETWEEN ?1 AND ?2", bounds(member), most)
+    }
+
+    /// Deletes the oldest of the rows whose deadline is this time or earlier.
+    pub fn expire(&self, passed: Value, most: u64) -> Statement {
+        self.delete("<= ?1", [passed], most)
     }
 
     /// Gives the earliest deadline, the same in seconds, and its row's key.
@@ -125,14 +113,22 @@ impl Swept {
         Statement::new(format!("SELECT {column}, unixepoch({column}), {key} {rows}"), [])
     }
 
-    /// Deletes the oldest of the rows whose deadline is this time or earlier.
-    pub fn expire(&self, passed: Value) -> Statement {
-        self.delete(&format!("{} <= ?", self.column), [passed])
+    /// Gives one lease of every member that has a row here, skipping from one to the next.
+    pub fn holders(&self) -> Statement {
+        let Self { table, column, .. } = self;
+        let least = format!("SELECT min(t.{column}) FROM main.{table} t");
+        let next = format!("{least} WHERE t.{column} > substr(found.id, 1, 16) || '~'");
+        let all = format!("{least} UNION ALL SELECT ({next}) FROM found WHERE id NOT NULL");
+        let sql = format!("WITH RECURSIVE found (id) AS ({all}) SELECT id FROM found LIMIT 100000");
+        Statement::new(sql, [])
     }
 
-    pub fn any_row_of(&self, id: LeaseId) -> Statement {
-        let sql = format!("SELECT 1 FROM {} WHERE {} = ? LIMIT 1", self.table, self.column);
-        Statement::new(sql, [id.to_string().into()])
+    /// Counts a lease's rows, up to `most`.
+    pub fn count_of(&self, id: LeaseId, most: u64) -> Statement {
+        let Self { table, column, .. } = self;
+        let sql =
+            format!("SELECT count(*) FROM (SELECT 1 FROM {table} WHERE {column} = ? LIMIT ?)");
+        Statement::new(sql, [id.to_string().into(), Value::Integer(most.try_into().unwrap_or(-1))])
     }
 
     /// Gives this member's leases that have rows here, and are gone. A slow write can leave such rows.
@@ -203,19 +199,20 @@ pub(super) fn lease_in(row: &[Value]) -> Option<LeaseId> {
 impl Node {
     pub(super) async fn swept_tables(&self) -> Result<Arc<Tables>, ApiError> {
         let number = self.schema_edition();
-        if let Some((_, known)) = self.0.leases.tables.lock().clone().filter(|it| it.0 == number) {
+        if let Some(known) = self.0.leases.tables.lock().clone().filter(|it| it.number == number) {
             return Ok(known);
         }
         let schema = self.schema().await?;
         let tables =
-            Arc::new(crate::node::unblock(move || Ok(Tables::of(schema.catalog()))).await?);
-        *self.0.leases.tables.lock() = Some((number, tables.clone()));
+            Arc::new(crate::node::unblock(move || Ok(Tables::of(number, schema.catalog()))).await?);
+        *self.0.leases.tables.lock() = Some(tables.clone());
         Ok(tables)
     }
 
     pub(super) async fn look_up(&self, query: Statement) -> Result<Vec<Vec<Value>>, ApiError> {
         let sink = |_| Collected::with_limit(usize::MAX);
-        Ok(self.query(query, None, &ReadOptions::default(), sink).await?.rows)
+        let options = ReadOptions { caller: Caller::janitor(), ..ReadOptions::default() };
+        Ok(self.query(query, None, &options, sink).await?.rows)
     }
 
     /// Runs the node's own transaction. On another schema a name may mean a table whose rows do not
@@ -250,18 +247,22 @@ mod tests {
         let ddl = "CREATE TABLE t (a TEXT, b INT, c, e TIMESTAMPTZ,
                 l TEXT REFERENCES meshrow_leases ON DELETE CASCADE, PRIMARY KEY (a DESC, l, b, e))
             WITH (ttl_expiration_expression = 'e');
-            CREATE TABLE u (e TIMESTAMP, a, PRIMARY KEY (e, a)) WITH (ttl_expiration_expression = 'e')";
+            CREATE TABLE u (e TIMESTAMP, a, PRIMARY KEY (e, a)) WITH (ttl_expiration_expression = 'e');
+            CREATE TABLE v (a TEXT COLLATE NOCASE, e TIMESTAMP, PRIMARY KEY (a COLLATE BINARY, e))
+            WITH (ttl_expiration_expression = 'e')";
         let (catalog, member) = (Catalog::from_ddl(&[ddl]).unwrap(), MemberId(1));
         let (tables, conn) =
-            (Tables::of(&catalog), rusqlite::Connection::open_in_memory().unwrap());
+            (Tables::of(0, &catalog), rusqlite::Connection::open_in_memory().unwrap());
         catalog.statements().for_each(|sql| conn.execute_batch(sql).unwrap());
         let id = LeaseId { holder: member, nonce: 1 };
-        let mut all =
-            [tables.end(&[id, id]), tables.clear(member), tables.holders().collect()].concat();
-        all.extend(tables.expiring.iter().flat_map(|it| [it.oldest(), it.expire(Value::Null)]));
+        let of_leases = |it: &Swept| {
+            [it.end(&[id], 9), it.end(&[id, id], 9), it.clear(member, 9), it.holders()]
+        };
+        let mut all = Vec::from_iter(tables.with_leases().flat_map(of_leases));
+        all.extend(tables.expiring.iter().flat_map(|it| [it.oldest(), it.expire(Value::Null, 9)]));
         all.extend([
             tables.leased[0].orphans(member),
-            tables.leased[0].any_row_of(id),
+            tables.leased[0].count_of(id, 9),
             leases_of(member),
         ]);
         for Statement { sql, .. } in all {

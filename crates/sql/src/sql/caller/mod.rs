@@ -125,12 +125,12 @@ impl Caller {
         &Self(None)
     }
 
-    /// The node itself, when it keeps leases and deletes rows that have ended.
+    /// The node itself, when it keeps leases or its DNS zone, and deletes rows that have ended.
     pub fn janitor() -> Self {
         JANITOR.clone()
     }
 
-    pub(crate) fn is_janitor(&self) -> bool {
+    pub fn is_janitor(&self) -> bool {
         self.0.as_ref().zip(JANITOR.0.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
     }
 
@@ -149,9 +149,9 @@ impl Caller {
         self.0.as_ref().map_or(&ALL, |it| &it.grants)
     }
 
-    /// Callers with the same number may see each other's results. It is 0 for those who read all.
+    /// Callers with the same number may see each other's results. It is 0 for clients who read all.
     pub fn audience(&self) -> u64 {
-        self.0.as_ref().filter(|_| !self.reads_all()).map_or(0, |it| it.serial)
+        self.0.as_ref().filter(|_| !self.reads_all() || self.is_janitor()).map_or(0, |it| it.serial)
     }
 
     pub fn reads_all(&self) -> bool {
@@ -250,7 +250,7 @@ impl Caller {
     }
 
     /// Refuses a transaction that has come to change too many rows. A rate alone allows a second's worth.
-    pub(crate) fn check_size(&self, rows: u64) -> Result<(), ApiError> {
+    pub fn check_size(&self, rows: u64) -> Result<(), ApiError> {
         let (limit, most) = match *self.grants() {
             Grants { max_rows: Some(most), .. } => ("max_rows", most),
             Grants { rows_per_second: Some(most), .. } => ("rows_per_second", most),

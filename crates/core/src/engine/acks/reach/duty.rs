@@ -4,8 +4,12 @@ use super::liveness::{Liveness, can_tell};
 use crate::consensus::majority;
 use crate::engine::Now;
 use crate::engine::node::Node;
-use crate::ids::{MemberId, Micros};
+use crate::ids::Micros;
 use crate::lease::{Duty, Outlook};
+use crate::overlay::Conduct;
+
+/// So many of a region that is cut off are janitors, since one may be unable to do the work.
+const LOCAL_JANITORS: usize = 2;
 
 pub fn outlook(
     node: &mut Node,
@@ -16,13 +20,15 @@ pub fn outlook(
     let is_neighbour = |region: &str| region == node.member_info.region;
     let region = node.durable.members().filter(|it| is_neighbour(&it.1.member_info.region));
     let region: Vec<_> = region.map(|it| it.0).collect();
-    let running: Vec<_> = region.iter().copied().filter(|id| seems_to_run(node, *id)).collect();
+    let serving = node.members_that_are(Conduct::Serving);
+    let running: Vec<_> = region.iter().copied().filter(|id| serving.contains(id)).collect();
+    let place = running.iter().take(LOCAL_JANITORS).position(|id| *id == node.member);
     let (has_voice, has_voters) = (node.has_voice(), can_tell(staleness));
     let turn = if node.durable.voters().contains(&node.member) {
         let earlier = node.durable.voters().iter().take_while(|id| **id != node.member);
-        Some(earlier.filter(|id| seems_to_run(node, **id)).count())
-    } else if !has_voters && running.first() == Some(&node.member) {
-        turn_without_voters(node, now)
+        Some(earlier.filter(|id| serving.contains(id)).count())
+    } else if let Some(place) = place.filter(|_| !has_voters) {
+        turn_without_voters(node, now).map(|first| first + place)
     } else {
         None
     };
@@ -38,19 +44,17 @@ pub fn outlook(
             _ => node.overlay.clocks().passed(now, wall),
         },
     });
-    Outlook { now, has_voice, has_voters, region: (running.len(), region.len()), duty }
-}
-
-fn seems_to_run(node: &Node, id: MemberId) -> bool {
-    node.durable.member(id).is_some_and(|it| node.overlay.is_alive(it.member_info.address))
+    let is_alone = serving.len() == 1 && node.durable.members().nth(1).is_some();
+    Outlook { now, has_voice, has_voters, is_alone, region: (running.len(), region.len()), duty }
 }
 
 /// A node is also stale while it is only behind. Its sweeps would then add to everyone's load, so it
-/// leaves the work to the voters if most of them answer.
+/// leaves the work to the voters if most of them serve.
 fn turn_without_voters(node: &mut Node, now: Micros) -> Option<usize> {
     let voters = node.durable.voters().iter().filter_map(|id| node.durable.member(*id));
     let voters: Vec<_> = voters.map(|it| it.member_info.address).collect();
-    let answering = voters.iter().filter(|it| node.overlay.has_answered(**it)).count();
+    let serves = |at| node.overlay.has_answered(at) && node.overlay.conduct(at) == Conduct::Serving;
+    let answering = voters.iter().filter(|it| serves(**it)).count();
     voters.iter().for_each(|voter| _ = node.overlay.probe(now, *voter));
     // The extra turn lets the first pings return.
     (answering < majority(voters.len())).then_some(answering + 1)

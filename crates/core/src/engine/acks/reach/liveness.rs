@@ -8,6 +8,9 @@
 //! region. It is dead if it answers neither, while a majority of the voters keeps answering the
 //! same probe. Nothing is sent while there are no undecided suspects.
 //!
+//! A member whose address answers, but says that it [waits](Conduct::Waiting), is as good as dead. Its
+//! word spares most nodes the inquiry, since a whole fleet may be starting.
+//!
 //! A node that is cut off from the voters calls nobody alive. It keeps the deaths that it knew of,
 //! and judges its own region, with that region's members in the voters' place.
 
@@ -18,6 +21,7 @@ use super::witnesses::Witnesses;
 use crate::consensus::majority;
 use crate::engine::node::Node;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
+use crate::overlay::Conduct;
 use crate::token::Token;
 use crate::wire::reach::Subject;
 
@@ -31,6 +35,8 @@ const PING_TIME: Micros = 900 * MILLI;
 const DIRECT_TIME: Micros = 2400 * MILLI;
 /// How long the answer of a member counts while it stays a suspect.
 const VOUCHED: Micros = 3 * SECOND;
+/// How long a member that served may say that it waits, and still count as alive. Restarts take less.
+const RESTART: Micros = 3 * SECOND;
 /// How many of a suspect's region are asked for it.
 const NEIGHBOURS: usize = 2;
 /// The most suspects that one round takes up. A heal can bring a rumour about every member.
@@ -45,7 +51,7 @@ const LOCAL_WITNESSES: usize = 63;
 
 #[derive(Debug, Default)]
 pub struct Liveness {
-    /// Those that the overlay took to be running at the last round.
+    /// Those that the overlay took to be serving at the last round.
     running: BTreeSet<MemberId>,
     suspects: BTreeMap<MemberId, Suspect>,
     /// By ticket.
@@ -74,7 +80,8 @@ enum Step {
     /// The inquiry with this ticket asks for it.
     Asked(u64),
     /// It was found dead when it had denied this many rumours. It may deny another through peers
-    /// that reach it, though this node does not. The time is when that inquiry began.
+    /// that reach it, though this node does not. The time is when that inquiry began, or zero
+    /// if there was none.
     Closed(u32, Micros),
 }
 
@@ -180,7 +187,7 @@ impl Liveness {
     }
 
     fn running_now(&self, node: &Node) -> BTreeSet<MemberId> {
-        let mut running = node.running_members();
+        let mut running = node.members_that_are(Conduct::Serving);
         running.retain(|id| !self.recalled.contains(id) || has_answered(node, *id));
         running
     }
@@ -213,16 +220,28 @@ impl Liveness {
         let running = self.running_now(node);
         let was_running = std::mem::replace(&mut self.running, running);
         let mut known = std::mem::take(&mut self.suspects);
+        let waiting = node.members_that_are(Conduct::Waiting);
+        // A janitor needs an inquiry before it hides leases, and so begins one at once.
+        let may_be_janitor =
+            self.in_touch.is_none() || node.durable.voters().contains(&node.member);
         for (id, member) in node.durable.members().filter(|it| !self.running.contains(&it.0)) {
             // It keeps the verdict that it had, or a fleet in which some member is always in doubt
             // would never be judged.
             let had_verdict = self.has_rumours || self.has_judged_all;
             let is_alive = (had_verdict && was_running.contains(&id)).then_some(true);
+            let takes_word = waiting.contains(&id) && !may_be_janitor;
+            let due = if takes_word && is_alive.is_some() { now + RESTART } else { now };
             let mut suspect =
-                known.remove(&id).unwrap_or(Suspect { is_alive, step: Step::Due(now) });
+                known.remove(&id).unwrap_or(Suspect { is_alive, step: Step::Due(due) });
             let denials = node.overlay.denials(member.member_info.address);
             if matches!(suspect.step, Step::Closed(then, _) if then != denials) {
                 suspect.step = Step::Due(now);
+            }
+            let is_due = matches!(suspect.step, Step::Due(at) if at <= now);
+            // Health may await a first verdict, which must not wait for peers that start more slowly.
+            let is_first = self.in_touch.is_some() && suspect.is_alive.is_none();
+            if is_due && takes_word || is_first && waiting.contains(&id) {
+                suspect = Suspect { is_alive: Some(false), step: Step::Closed(denials, 0) };
             }
             self.suspects.insert(id, suspect);
         }

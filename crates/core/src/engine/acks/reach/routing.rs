@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use super::{Duty, Message, Subject, Wait};
 use crate::engine::node::Node;
 use crate::ids::{Address, MemberId};
+use crate::overlay::Conduct;
 use crate::wire;
 
 /// The most members that one gatherer asks.
@@ -93,10 +94,11 @@ fn ask(node: &mut Node, to: Address, subject: &Subject, duty: Duty, others: Vec<
 }
 
 fn alive(node: &Node, group: &[MemberId]) -> Vec<MemberId> {
-    let is_alive = |id: &MemberId| {
-        node.durable.member(*id).is_some_and(|it| node.overlay.is_alive(it.member_info.address))
+    let serves = |id: &MemberId| {
+        let address = node.durable.member(*id).map(|it| it.member_info.address);
+        address.is_some_and(|it| node.overlay.conduct(it) == Conduct::Serving)
     };
-    group.iter().copied().filter(is_alive).collect()
+    group.iter().copied().filter(serves).collect()
 }
 
 fn by_region(node: &Node, ids: impl Iterator<Item = MemberId>) -> BTreeMap<String, Vec<MemberId>> {

@@ -113,6 +113,8 @@ impl World {
             self.run_mut(host).startup.floor = Some(floor);
         }
         let has_moved = self.history.moves().any(|it| it.member == self.disk(host).member);
+        let mut runs = self.machines.iter().filter_map(|it| it.run.as_ref());
+        let has_closed_peer = runs.any(|it| it.engine.awaits_claims());
         let startup = &self.run_mut(host).startup;
         let stale = match &startup.floor {
             // A disk that looks intact may serve without its peers when it cannot reach them.
@@ -120,6 +122,8 @@ impl World {
             Some(floor) => lacking(&held, floor),
             // Voters that are all starting can pass a move.
             None if has_moved => None,
+            // A peer that waits for saved claims runs, though it answers no client.
+            None if has_closed_peer => None,
             None => Some("no peer has been running".to_owned()),
         };
         let owed =

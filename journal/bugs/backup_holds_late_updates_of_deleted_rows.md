@@ -1,4 +1,4 @@
-# A backup held late updates of deleted rows
+# A backup holds late updates of deleted rows
 
 **Found by** an independent test of the operator's tools, run by a model.
 
@@ -6,10 +6,8 @@
 
 **Cause.** A key's versions keep such values, since an older insert may yet arrive and bring the row back. A backup copied the versions as they were.
 
-**Fix.** The backup has a mark in their place. It looks like a cell of a dropped column, so it merges, travels in snapshots and is pruned as the values would have been. If an insert would show it, the node treats its file as damaged, and takes a snapshot.
+**A fix that was undone.** [It put a mark](../../experiments/backups/withheld-updates.patch) in their place, which looked like a cell of a dropped column. If an insert would have shown it, the node treated its file as damaged, and took a snapshot. An independent test, run by a model, then found two wrong answers. A snapshot of changes passed the mark on as the update, so two nodes kept an older value for good. And a node of 0.6.0 ignored the mark. Both are worse than the leak.
 
-Our first version only reported damage. Recovery then read the file again, found it sound, and met the same insert for ever.
+Just dropping the values would leave a restored node with a wrong cell too. Refusing to join from such a backup would take the head start from most backups of a busy fleet. A lead is to have the restored node fetch those keys from a peer before it answers or gives a snapshot.
 
-We considered two other ways. Just dropping the values would leave a restored node with a wrong cell in that case. Refusing to join from such a backup would take the head start from most backups of a busy fleet.
-
-**Tests.** `a_backup_lacks_a_late_update_of_a_deleted_row_and_its_node_gets_that_if_the_row_returns` in `crates/meshrow/tests/node/moving_data.rs`, and `hidden_values_are_withheld_from_every_run_and_chunk_and_all_else_stays` in `crates/tables/src/versions/tests.rs`.
+**Test.** `known_issue_a_backup_holds_a_late_update_of_a_deleted_row_which_counts_if_the_row_returns`.

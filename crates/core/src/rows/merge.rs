@@ -55,9 +55,6 @@ pub struct RowVersions {
     pub hidden: Vec<Cell>,
 }
 
-/// No table has this column. In versions it stands for hidden values that have been [withheld](RowVersions::withhold).
-const WITHHELD: ColumnId = ColumnId::MAX;
-
 /// What a merged effect requires of the table.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Write {
@@ -71,17 +68,6 @@ pub enum Write {
     Under(Vec<Cell>),
     /// Delete the row. An insert does so too, if it displaces the row and is itself deleted.
     Remove,
-}
-
-impl Write {
-    /// Why tables that [need such a value](Self::needs_withheld) are of no more use, though they read as sound.
-    pub const INCOMPLETE: &str =
-        "it comes from a backup, which left out the values of a deleted row that has now returned";
-
-    /// Whether the row should show a value that has been [withheld](RowVersions::withhold).
-    pub fn needs_withheld(&self) -> bool {
-        matches!(self, Self::Under(newer) if find(newer, WITHHELD).is_some())
-    }
 }
 
 impl Life {
@@ -172,16 +158,6 @@ impl RowVersions {
             && self.assigned.is_sorted_by(|a, b| a.0 < b.0)
             && self.hidden.is_sorted_by(|a, b| a.0 < b.0)
             && self.hidden.iter().all(|cell| find(&self.assigned, cell.0).is_some())
-    }
-
-    /// Drops the hidden values, and says whether there were any. A mark takes their place, and merges as they
-    /// would have. So the insert that would show one [can tell](Write::needs_withheld).
-    pub fn withhold(&mut self) -> bool {
-        let stamps = self.hidden.iter().filter_map(|cell| find(&self.assigned, cell.0));
-        let Some(latest) = stamps.copied().max() else { return false };
-        set(&mut self.assigned, WITHHELD, latest);
-        self.hidden = vec![(WITHHELD, Value::Null)];
-        true
     }
 
     pub fn is_tombstone(&self) -> bool {

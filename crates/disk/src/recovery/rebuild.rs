@@ -1,7 +1,6 @@
 //! What a node does when its files are damaged: it keeps whichever of them is sound.
 
 use meshrow_core::fleet_state::{FleetState, Verdict};
-use meshrow_core::rows::Write;
 use meshrow_core::txn::Txn;
 use meshrow_log::{Log, Options};
 use meshrow_store::Database;
@@ -15,9 +14,6 @@ use crate::{Directory, Error, stranded};
 
 /// Opens a directory in which a running node met damage. The files stay if it cannot be found again.
 pub fn recheck(dir: &Directory, options: &Options, reason: &str) -> Result<Recovered, Error> {
-    if are_tables_incomplete(reason) {
-        return Err(Error::Damaged(reason.into()));
-    }
     let mut recovered = recover_in_place(dir, options)?;
     let finding = match recovered.replica.db.check_and_reindex()? {
         Some(fault) => format!("{fault}, so the indexes were built again"),
@@ -27,16 +23,10 @@ pub fn recheck(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
     Ok(recovered)
 }
 
-/// No check of the files would find this again.
-fn are_tables_incomplete(reason: &str) -> bool {
-    reason.ends_with(Write::INCOMPLETE)
-}
-
 /// Opens a directory that failed with [`Error::Damaged`].
 pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recovered, Error> {
     let replaced = meshrow_store::replace_spare_pages(&dir.db_path())?;
-    let may_stay = !are_tables_incomplete(reason);
-    if may_stay && (holds(save_fleet_state_from_its_tail(dir, options))? || replaced > 0) {
+    if holds(save_fleet_state_from_its_tail(dir, options))? || replaced > 0 {
         match recover_in_place(dir, options) {
             Err(Error::Damaged(_)) => {}
             Ok(mut recovered) if replaced > 0 => {
@@ -51,7 +41,7 @@ pub fn rebuild(dir: &Directory, options: &Options, reason: &str) -> Result<Recov
     }
     let mut files = if holds(log_has_everything(dir, options))? {
         Files::Tables
-    } else if may_stay && holds(tables_stand_alone(dir, options))? {
+    } else if holds(tables_stand_alone(dir, options))? {
         Files::Log
     } else {
         Files::Both

@@ -144,11 +144,6 @@ impl Database {
         }
     }
 
-    /// Takes out the values that updates gave to rows which do not show them. It is for a copy that is then closed.
-    pub fn withhold_hidden_values(&self) -> Result<()> {
-        crate::versions::withhold_hidden(self.connection())
-    }
-
     /// Sets how many bytes of recent versions are kept in memory. Older ones cost more to keep.
     pub fn set_recent_versions_limit(&mut self, bytes: usize) {
         self.replica.versions.recent_limit = bytes;

@@ -8,14 +8,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::change::Listed;
 use super::layout::Layout;
 use super::verdicts::{RowWrite, Verdicts};
-use crate::Error;
 
 /// This many keys go down their trees together, so that their waits for memory overlap.
 const GROUP: usize = 32;
 
 /// Where rows and their versions are read and written: the writer's whole file, or one lane's part of it.
 pub trait Site {
-    type Error: From<Error>;
+    type Error;
 
     /// A hint that these keys come next.
     fn warm<'a, 'c: 'a>(&mut self, keys: impl Iterator<Item = &'a Listed<'c>> + Clone);
@@ -145,9 +144,6 @@ impl Judge {
             let stored = |column| site.cell(first, column);
             let write =
                 self.hear((layout, first.encoded_key), change.stamp, change.effect, stored)?;
-            if write.needs_withheld() {
-                return Err(Error::Damaged(Write::INCOMPLETE.into()).into());
-            }
             match (&write, change.effect.op) {
                 (Write::Whole, op) if changes.len() == 1 => {
                     return Ok(site.write(first, change.as_write())? || op != Op::Update);

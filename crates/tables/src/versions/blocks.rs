@@ -1,7 +1,5 @@
 //! The table that holds sorted runs of versions, a block of neighbouring keys to a row.
 
-use std::borrow::Cow;
-
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::{RowVersions, ValueRef, put_varint, take_varint};
 use meshrow_pages::{Editor, Found, Outcome, Pages, Table, ValueRef as Sql};
@@ -104,18 +102,14 @@ impl Blocks {
         })
     }
 
-    /// Writes the cursor's block again from there on, with the versions that `edit` gives for each entry, if
-    /// any. Call it at the block's first entry. The cursor ends in the next block.
-    pub fn rewrite(
-        &mut self,
-        at: &mut Cursor,
-        edit: impl for<'v> Fn(&[u8], &'v [u8]) -> Option<Cow<'v, [u8]>>,
-    ) -> Result<()> {
+    /// Writes the cursor's block again from there on, with only the entries that it `keeps`. Call it at the
+    /// block's first entry. The cursor ends in the next block.
+    pub fn rewrite(&mut self, at: &mut Cursor, keeps: impl Fn(&[u8]) -> bool) -> Result<()> {
         let (run, last, mut builder) = (at.run.0, at.last.clone(), Builder::new(false));
         self.delete.execute([ValueRef::Integer(run), ValueRef::Blob(&last)])?;
         while let Some((key, versions)) = at.entry().filter(|(key, _)| **key <= *last) {
-            if let Some(versions) = edit(key, versions) {
-                builder.add(self, run, key, &versions)?;
+            if keeps(key) {
+                builder.add(self, run, key, versions)?;
             }
             at.advance(self)?;
         }

@@ -22,7 +22,6 @@ mod spilled;
 mod undated;
 mod upgrade;
 mod view;
-mod withhold;
 
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Op, RowVersions, ValueRef};
@@ -40,7 +39,6 @@ use self::spilled::Spilled;
 pub use self::undated::UNDATED;
 pub use self::upgrade::upgrade;
 pub use self::view::View;
-pub use self::withhold::withhold_hidden;
 use crate::rows::direct::Direct;
 use crate::rows::prepared::Prepared;
 use crate::{Error, Result, file};

@@ -41,7 +41,7 @@ impl Entries {
     }
 }
 
-pub(super) fn put_entry(out: &mut Vec<u8>, key: &[u8], versions: &[u8]) {
+fn put_entry(out: &mut Vec<u8>, key: &[u8], versions: &[u8]) {
     for part in [key, versions] {
         put_varint(out, part.len() as u64);
         out.extend_from_slice(part);

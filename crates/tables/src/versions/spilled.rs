@@ -289,7 +289,7 @@ impl Spilled {
             let mut cursor = Cursor::new(run.named());
             cursor.load(&mut self.blocks, &[])?;
             while rewrites && cursor.entry().is_some() {
-                self.blocks.rewrite(&mut cursor, |_, it| Some(it.into()))?;
+                self.blocks.rewrite(&mut cursor, |_| true)?;
             }
         }
         self.save()
@@ -304,7 +304,7 @@ impl Spilled {
             run.tombstones -= u64::from(RowVersions::encodes_tombstone(versions));
             (run.entries, self.edition) = (run.entries - 1, new_edition());
             cursor.load(&mut self.blocks, key)?;
-            self.blocks.rewrite(&mut cursor, |other, it| (other != key).then(|| it.into()))?;
+            self.blocks.rewrite(&mut cursor, |other| other != key)?;
         }
         Ok(())
     }

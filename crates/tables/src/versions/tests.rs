@@ -163,37 +163,6 @@ fn appended_versions_lie_over_recent_ones_and_outlast_an_earlier_pruning_of_ever
 }
 
 #[test]
-fn hidden_values_are_withheld_from_every_run_and_chunk_and_all_else_stays() {
-    let dir = tempfile::tempdir().unwrap();
-    let conn = file::open(&dir.path().join("data.db")).unwrap().unwrap();
-    let (mut versions, mut model) = (Versions::open(&conn).unwrap(), Model::new());
-    for at in 1..3000u64 {
-        let mut entry = tombstone(at);
-        if at % 7 == 0 {
-            entry.assigned.push((1, HlcTimestamp { time: at + 1, origin: OriginId(2) }));
-            entry.hidden.push((1, Value::Blob(b"PRIVATE".to_vec())));
-        }
-        let key = (at % 2000).to_be_bytes();
-        versions.put(&key, entry.clone()).unwrap();
-        entry.withhold();
-        model.insert(key.into(), entry);
-        if at % 1200 == 0 {
-            versions.spill_all().unwrap();
-        }
-    }
-    versions.flush().unwrap();
-    let secrets = |table: &str| {
-        let sql =
-            format!("SELECT count(*) FROM {table} WHERE instr(entries, CAST('PRIVATE' AS BLOB))");
-        conn.query_row(&sql, [], |row| row.get::<_, i64>(0)).unwrap()
-    };
-    assert!(secrets("_meshrow_runs") > 2 && secrets("_meshrow_recent") > 0);
-    withhold_hidden(&conn).unwrap();
-    assert_eq!([secrets("_meshrow_runs"), secrets("_meshrow_recent")], [0, 0]);
-    assert_eq!(scanned(&conn), Vec::from_iter(model));
-}
-
-#[test]
 fn a_file_of_format_2_keeps_the_spilled_versions_that_had_not_expired() {
     let dir = tempfile::tempdir().unwrap();
     let conn = file::open(&dir.path().join("data.db")).unwrap().unwrap();

@@ -1,5 +1,5 @@
-//! Takes values that no row has any more out of pages that leave the node: those of saved replies, and
-//! in a backup those of updates to deleted rows.
+//! Takes the values of saved replies out of pages that leave the node, since their rows may have
+//! been deleted meanwhile.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -13,27 +13,26 @@ use crate::Error;
 
 /// For a joiner, which has no use for another node's keys.
 pub fn without_replies(pages: Arc<PageSnapshot>, scratch: &Path) -> Result<Blanked, Error> {
-    edited(pages, scratch, |db| super::forget_all(db.connection()))
+    edited(pages, scratch, super::forget_all)
 }
 
 /// For a backup. The keys stay, since it may be restored beside the log that continues it.
 pub fn without_rows(pages: Arc<PageSnapshot>, scratch: &Path) -> Result<Blanked, Error> {
-    edited(pages, scratch, |db| {
-        db.withhold_hidden_values()?;
-        cut_rows(db.connection(), "_meshrow_replies", "note")?;
-        cut_rows(db.connection(), "_meshrow_large_replies", "cut")
+    edited(pages, scratch, |conn| {
+        cut_rows(conn, "_meshrow_replies", "note")?;
+        cut_rows(conn, "_meshrow_large_replies", "cut")
     })
 }
 
 fn edited(
     pages: Arc<PageSnapshot>,
     scratch: &Path,
-    edit: impl FnOnce(&Database) -> Result<(), Error>,
+    edit: impl FnOnce(&Connection) -> Result<(), Error>,
 ) -> Result<Blanked, Error> {
     let mut shadow = Database::shadow(pages, scratch)?;
     shadow.connection().pragma_update(None, "secure_delete", true)?;
     shadow.begin()?;
-    edit(&shadow)?;
+    edit(shadow.connection())?;
     shadow.commit()?;
     Ok(shadow.into_blanked()?)
 }

@@ -5,12 +5,8 @@
 use rusqlite::Connection;
 
 use crate::change::Step;
-use crate::computed::{blames_row, run_step, set_stored_sql};
-use crate::lexer::{render, tokenize};
-use crate::syntax::TableSyntax;
-use crate::{
-    Catalog, Error, Generated, Guarding, Index, RESERVED_PREFIX, Table, guards, quote, tidy,
-};
+use crate::computed::{blames_row, run_step};
+use crate::{Catalog, Error, Guarding, Index, RESERVED_PREFIX, Table, guards, quote, tidy};
 
 /// Runs inside the caller's transaction, on the same terms as [`apply`](crate::apply).
 pub fn conform(conn: &Connection, target: &Catalog) -> Result<(), Error> {
@@ -42,8 +38,7 @@ pub fn conform(conn: &Connection, target: &Catalog) -> Result<(), Error> {
     }
     for table in &target.tables {
         match old.table_by_id(table.id) {
-            Some(was) if was.sql == table.sql => {}
-            Some(was) if stays(was, table) => set_stored_sql(conn, &table.name, &table.sql)?,
+            Some(was) if stays(was, table) => {}
             Some(was) => rebuild(conn, was, table)?,
             None => conn.execute_batch(&table.sql)?,
         }
@@ -72,23 +67,10 @@ pub fn kept_indexes(old: &Catalog, target: &Catalog) -> Vec<Index> {
     kept
 }
 
-/// Whether its rows and its indexes' entries are right as they are: at most, columns were added.
+/// Whether its rows and its indexes' entries are right as they are. Nothing says which migrations lie
+/// between two definitions, or even that they are of one fleet, so any other table is rebuilt.
 fn stays(old: &Table, new: &Table) -> bool {
-    let definitions = |table: &Table| {
-        let tokens = tokenize(&table.sql);
-        TableSyntax::parse(&tokens).map(|it| Vec::from_iter(it.definitions().map(render)))
-    };
-    let only_adds = || {
-        (&old.name, &old.key, old.strict) == (&new.name, &new.key, new.strict)
-            && new
-                .columns
-                .strip_prefix(&old.columns[..])
-                .is_some_and(|added| added.iter().all(|it| it.generated != Some(Generated::Stored)))
-            && definitions(old)
-                .zip(definitions(new))
-                .is_some_and(|(old, new)| old.iter().all(|definition| new.contains(definition)))
-    };
-    old.sql == new.sql || only_adds()
+    old.sql == new.sql
 }
 
 fn aside(table: &Table) -> String {
@@ -110,7 +92,8 @@ fn rebuild(conn: &Connection, old: &Table, new: &Table) -> Result<(), Error> {
         list(common().map(|it| format!("c{}", it.id))),
         aside(old)
     );
-    match conn.execute_batch(&copy) {
+    // Two fleets may have given one id to tables that have nothing in common.
+    match common().next().map_or(Ok(()), |_| conn.execute_batch(&copy)) {
         Err(error) if !blames_row(&error) => Err(error.into()),
         _ => Ok(conn.execute_batch(&format!("DROP TABLE main.{}", aside(old)))?),
     }
@@ -129,6 +112,31 @@ mod tests {
 
     fn text(conn: &Connection, sql: &str) -> String {
         conn.query_row(sql, [], |row| row.get(0)).unwrap()
+    }
+
+    #[test]
+    fn a_table_of_another_fleet_may_share_its_id_and_no_column() {
+        let [old, new, copy] = [(); 3].map(|()| Connection::open_in_memory().unwrap());
+        migrate(&old, &["CREATE TABLE notes (old TEXT, id INT PRIMARY KEY)"]);
+        conform(&copy, &migrate(&old, &["ALTER TABLE notes DROP COLUMN old"])).unwrap();
+        let target = migrate(&new, &["CREATE TABLE bans (ip TEXT PRIMARY KEY)"]);
+        conform(&copy, &target).unwrap();
+        assert_eq!(Catalog::load(&copy).unwrap(), target);
+    }
+
+    /// A follower's digest then differs from its upstream's, though its rows are right.
+    #[test]
+    fn known_issue_a_copy_has_the_guards_of_format_6_in_a_fleet_of_format_5() {
+        let [member, copy] = [(); 2].map(|()| Connection::open_in_memory().unwrap());
+        let ddl = [
+            "CREATE TABLE weights (id INT PRIMARY KEY, r REAL)",
+            "CREATE VIEW shown AS SELECT round(r), r || '' FROM weights",
+        ];
+        let catalog = apply(&member, &plan(&Catalog::default(), &ddl).unwrap()).unwrap();
+        let catalog = tidy(&member, &catalog, Guarding::Format5).unwrap().unwrap_or(catalog);
+        conform(&copy, &catalog).unwrap();
+        let view = "SELECT sql FROM sqlite_schema WHERE name = 'shown'";
+        assert_ne!(text(&copy, view), text(&member, view));
     }
 
     #[test]

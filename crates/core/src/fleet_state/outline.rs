@@ -56,7 +56,7 @@ pub enum Standing {
     Covers,
     /// It lacks only writes that the fleet has given up for good.
     HasGivenUp,
-    /// It lacks something, or is on the other side of a fork.
+    /// It lacks something, or is on the other side of a fork and has given up nothing of this side.
     Behind,
     OtherFleet,
 }
@@ -174,8 +174,14 @@ impl FleetState {
         })
     }
 
-    /// Whether a follower that has shown so much would go backwards by taking this copy's rows.
-    pub fn standing(&self, shown: &Reach) -> Standing {
+    /// The latest transaction of each origin that is open.
+    pub fn runs(&self) -> Vec<HlcTimestamp> {
+        self.origins.iter().map(|(id, it)| HlcTimestamp { time: it.time, origin: *id }).collect()
+    }
+
+    /// Whether a follower that has shown so much, and has these [`runs`](Self::runs), would go backwards
+    /// by taking this copy's rows.
+    pub fn standing(&self, shown: &Reach, runs: &[HlcTimestamp]) -> Standing {
         if self.fleet != shown.fleet {
             return Standing::OtherFleet;
         }
@@ -183,11 +189,14 @@ impl FleetState {
         let mut lacking = shown.writes.iter().filter(|it| !self.has_record_of(**it)).peekable();
         let is_final =
             |it: &HlcTimestamp| it.time <= self.prune_point() || self.is_closed(it.origin);
-        if !self.covers(&sealed) && !self.has_forgotten(&sealed) {
-            Standing::Behind
-        } else if lacking.peek().is_none() {
+        let has_decrees = self.covers(&sealed) || self.has_forgotten(&sealed);
+        // Then this copy has a decree that the follower lacks, so it is not merely behind. If it lacks
+        // one of the follower's too, they have forked, and this side has retired a member of the other.
+        let has_cut_short =
+            runs.iter().any(|it| self.is_closed(it.origin) && !self.has_record_of(*it));
+        if has_decrees && lacking.peek().is_none() {
             Standing::Covers
-        } else if lacking.all(is_final) {
+        } else if (has_decrees || has_cut_short) && lacking.all(is_final) {
             Standing::HasGivenUp
         } else {
             Standing::Behind

@@ -55,12 +55,12 @@ impl Terms {
     pub fn hello(self, own: &FleetState, scope: super::Scope) -> Hello {
         let Self { may_rewind, wants_present, max_stale, since } = self;
         let shown = own.reach().filter(|_| !may_rewind);
-        Hello { shown, scope, wants_present, max_stale, since }
+        Hello { shown, scope, wants_present, max_stale, since, runs: own.runs() }
     }
 
     /// Whether it takes the follower backwards, or else why the follower must not use it.
     pub fn judge(self, own: &FleetState, offered: &FleetState) -> Result<bool, Standing> {
-        match own.reach().map_or(Standing::Covers, |shown| offered.standing(&shown)) {
+        match own.reach().map_or(Standing::Covers, |shown| offered.standing(&shown, &own.runs())) {
             Standing::Covers => Ok(false),
             Standing::HasGivenUp => Ok(true),
             _ if self.may_rewind => Ok(true),
@@ -199,6 +199,12 @@ impl<T> Follower<T> {
         self.terms.wants_present |= std::mem::take(&mut self.is_paused);
     }
 
+    /// Its rows may be wrong. It drops all that waits, and compares every table with the present.
+    pub fn doubt(&mut self) {
+        self.start_over();
+        self.terms.wants_present = true;
+    }
+
     /// Lets the next comparison take it backwards.
     pub fn rewind(&mut self) {
         self.start_over();
@@ -311,6 +317,11 @@ impl<T> Follower<T> {
             self.queue.push_back((now + self.delay, Queued::Item(item)));
             self.place.iter_mut().for_each(|(_, place)| place.at = to);
         }
+    }
+
+    /// Whether a stream that has just brought batches is to go on. One with a backlog brings no beat.
+    pub fn may_go_on(&mut self, now: Micros) -> bool {
+        !self.is_due_to_look(now)
     }
 
     /// Says `false` if the stream is to end as [`Ending::Closed`], so that it can look for a fresher upstream.

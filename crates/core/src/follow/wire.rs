@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::fleet_state::{Advance, Reach};
-use crate::ids::Micros;
+use crate::ids::{HlcTimestamp, Micros};
 use crate::rows::{TableId, put_varint, take_varint};
 use crate::txn::MAX_TXN_BYTES;
 
@@ -81,8 +81,19 @@ pub enum Request {
     Ask { moment: u64, table: TableId, ask: Ask },
     /// The reply is a stream of what came after `place`. `scope` is that of the offer.
     Stream { place: Place, scope: Scope },
-    /// The reply is a [`Fitness`].
+    /// The reply is a [`Fitness`], and then a random `u64` that stands for the process.
     Probe,
+}
+
+impl Request {
+    /// A [`Hello`] that ends before its runs has none.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        decode(bytes).or_else(|_| decode(&[bytes, &[0]].concat()).map(Self::into_hello)?)
+    }
+
+    fn into_hello(self) -> Result<Self, Malformed> {
+        if matches!(self, Self::Hello(_)) { Ok(self) } else { Err(Malformed) }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -96,6 +107,8 @@ pub struct Hello {
     pub max_stale: Option<Micros>,
     /// The commit that the copy is, of this upstream or of another.
     pub since: Option<Place>,
+    /// The copy's [runs](crate::fleet_state::FleetState::runs). Version 0.6.0 neither sends nor reads them.
+    pub runs: Vec<HlcTimestamp>,
 }
 
 /// What a follower must know before it returns to an upstream.

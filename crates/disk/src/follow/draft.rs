@@ -12,10 +12,13 @@ use meshrow_core::follow::{
 use meshrow_core::rows::{TableId, Value};
 use meshrow_schema::{Catalog, kept_indexes};
 use meshrow_store::budget::STACK_BYTES;
-use meshrow_store::{Database, Error, KeyedTable, Result};
+use meshrow_store::{Database, Error, KeyedTable, Result, refused};
 
 use super::backlog::{Content, Item};
 use super::mark::Count;
+
+/// So many tables' first questions share one round trip.
+const ASKED_TOGETHER: usize = 16;
 
 pub struct Draft {
     pub(super) db: Database,
@@ -89,31 +92,42 @@ impl Draft {
             self.changes = None;
             self.db.conform(&Catalog { indexes, views: Vec::new(), ..catalog.clone() })?;
         }
-        for table in &catalog.tables {
-            let changes = &mut self.changes;
-            let mut draft = TableDraft { rows: KeyedTable::new(&mut self.db, table), changes };
-            if let Some(effects) = patches.remove(&table.id) {
-                if !effects.is_empty() {
-                    follow::Draft::write(&mut draft, effects.into())?;
+        for tables in catalog.tables.chunks(ASKED_TOGETHER) {
+            thread::scope(|scope| {
+                // Both sides read their tables at the same time.
+                let mut tops = HashMap::new();
+                for table in tables.iter().filter(|it| !patches.contains_key(&it.id)) {
+                    let builder = thread::Builder::new().name("compare".into());
+                    let top = || ask(table.id, Ask::Top);
+                    tops.insert(
+                        table.id,
+                        builder.stack_size(STACK_BYTES).spawn_scoped(scope, top)?,
+                    );
                 }
-                continue;
-            }
-            self.tables_read += 1;
-            // Both sides read their tables at the same time.
-            let (tree, top) = thread::scope(|scope| {
-                let builder = thread::Builder::new().name("compare".into()).stack_size(STACK_BYTES);
-                let top = builder.spawn_scoped(scope, || ask(table.id, Ask::Top))?;
-                let tree = Tree::of(&mut draft)?;
-                Ok::<_, Error>((tree, top.join().expect("asking does not panic")?))
+                for table in tables {
+                    let (rows, changes) = (KeyedTable::new(&mut self.db, table), &mut self.changes);
+                    let mut draft = TableDraft { rows, changes };
+                    if let Some(top) = tops.remove(&table.id) {
+                        self.tables_read += 1;
+                        let tree = Tree::of(&mut draft)?;
+                        let top = top.join().expect("asking does not panic")?;
+                        follow::compare(&mut draft, &tree, top, |it| ask(table.id, it))?;
+                    } else if let Some(effects) = patches.get(&table.id).filter(|it| !it.is_empty())
+                    {
+                        follow::Draft::write(&mut draft, effects.to_vec())?;
+                    }
+                }
+                Ok::<_, Error>(())
             })?;
-            follow::compare(&mut draft, &tree, top, |question| ask(table.id, question))?;
         }
         self.db.conform(catalog)
     }
 
     /// A small change is shown as a batch, so that live queries and further followers simply go on.
+    /// Rows that were in doubt are not, since those followers must compare theirs too.
     pub fn finish(mut self, outline: FleetState, goes_back: bool) -> Item {
-        Item(match self.changes.take().filter(|_| !goes_back && self.scope == self.base.2) {
+        let is_plain = !goes_back && self.scope == self.base.2 && !refused::is_any();
+        Item(match self.changes.take().filter(|_| is_plain) {
             Some(Changes { sections, .. }) => {
                 let advance = outline.advance_since(&self.base.1);
                 Content::Batches(vec![Batch::new(0, &sections, &advance)], None)

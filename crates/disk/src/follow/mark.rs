@@ -3,7 +3,7 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use meshrow_core::ids::MemberId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,6 +34,14 @@ impl Mark {
         });
         let file = file.ok().filter(|it| it.try_lock().is_ok());
         Self { shown: file.as_ref().and_then(read), file }
+    }
+
+    /// Puts the file back, if a cleaner has removed it.
+    pub fn tend(&mut self, dir: &Directory) {
+        if !self.file.as_ref().is_some_and(|it| it.metadata().is_ok_and(|it| it.nlink() > 0)) {
+            self.file = open(&mark_path(id(dir)), true).ok().filter(|it| it.try_lock().is_ok());
+            self.shown.take().into_iter().for_each(|count| self.set(count));
+        }
     }
 
     /// Whether a copy has all that this node has shown. `None` if nothing is known of that.

@@ -4,8 +4,8 @@
 //! |---|---|
 //! | `upstream`, `moment`, `patches` | What followers ask a node for |
 //! | `tail` | The thread that turns a member's commits into batches |
-//! | `following` | A follower's handle, and its writer's thread |
-//! | `replica`, `mark` | Its files |
+//! | `following`, `writer` | A follower's handle, and its writer's thread |
+//! | `replica`, `mark`, `notes`, `room` | Its files |
 //! | `draft`, `backlog` | What it has yet to show |
 
 mod backlog;
@@ -13,10 +13,13 @@ mod draft;
 mod following;
 mod mark;
 mod moment;
+mod notes;
 mod patches;
 mod replica;
+mod room;
 mod tail;
 mod upstream;
+mod writer;
 
 use meshrow_core::ids::Micros;
 

@@ -106,6 +106,11 @@ impl Replica {
         self.save()
     }
 
+    /// Fails unless the disk has room to go on after a failure.
+    pub fn probe(&mut self) -> Result<(), Error> {
+        Ok(self.log.probe(crate::threads::supervisor::ROOM)?)
+    }
+
     pub fn log_bytes(&self) -> u64 {
         self.log.end() - self.log.reader().start()
     }
@@ -126,8 +131,10 @@ impl Replica {
             )?;
         }
         advances.iter().for_each(|advance| self.outline.advance(advance));
-        // Losing a batch with no rows takes no row back.
         if batches.iter().all(|batch| batch.effects().len() == 0) {
+            // Tokens will cover these too.
+            self.log.sync()?;
+            self.synced = self.changes;
             return Ok(None);
         }
         let (db, mut rows) = (&mut self.db, 0);
@@ -197,13 +204,13 @@ impl Replica {
         Ok(Some(|| Ok(sync().map(|()| trim())??)))
     }
 
-    /// Leaves no byte of any earlier commit in the log or the WAL.
-    pub fn forget_the_past(&mut self) -> Result<(), Error> {
+    /// Leaves no byte of any earlier commit in the log or the WAL, and says whether reads let it.
+    pub fn forget_the_past(&mut self) -> Result<bool, Error> {
         let end = self.log.close_segment()?;
         self.save()?;
         self.db.make_durable()?;
         self.log.trim(end)?;
-        Ok(self.db.cut_wal().map(drop)?)
+        Ok(self.db.cut_wal()?)
     }
 
     /// The place with which it was closed, if it is still that copy. A pause may come next, so this works once.

@@ -28,7 +28,7 @@ const SHARE_DIVISOR: u64 = 6;
 /// None is cut below this, which a busy node writes in a moment.
 const LEAST_SHARE: u64 = 2 << 20;
 /// A shorter wait is for a read that was about to end, and nobody is told of it.
-const QUIET_WAIT: Duration = Duration::from_secs(2);
+pub const QUIET_WAIT: Duration = Duration::from_secs(2);
 /// A batch may always take this much. If it cannot, the disk is full for all work alike.
 const LEAST_BATCH: u64 = 8 << 20;
 /// Far more than the small writes of one batch can change.
@@ -175,6 +175,19 @@ pub fn leave_staged_copy(txn: &mut Txn, log: &Reader) {
     }
 }
 
+/// What the log, the WAL or the page journal may take, if they have `used` so much.
+pub fn share_of(left: u64, used: u64) -> u64 {
+    (left.saturating_add(used) / SHARE_DIVISOR).max(LEAST_SHARE)
+}
+
+pub fn cause_of_wait(wal_bytes: u64) -> String {
+    format!(
+        "a read that is held open on data.db has grown data.db-wal to {} MiB, half of the room on \
+         the disk, so this node applies nothing until that read ends",
+        wal_bytes >> 20
+    )
+}
+
 impl Writer<'_> {
     /// Gives back what is over its share. Says whether there is room to go on.
     pub(crate) fn keep_room(&mut self) -> Result<bool, Error> {
@@ -190,8 +203,6 @@ impl Writer<'_> {
         let (usage, log) = (self.replica.db.usage()?, &self.replica.log);
         let log_bytes = log.end() - log.reader().start();
         let left = free_disk(self.dir.path()).saturating_sub(usage.growth);
-        let share_of =
-            |left: u64, used| (left.saturating_add(used) / SHARE_DIVISOR).max(LEAST_SHARE);
         let mut left_for_log = self.dir.free_on_log_disk();
         if !self.room.has_reserve
             && left_for_log.is_some_and(|it| full::reserve_for_log(self.dir, it))
@@ -235,13 +246,7 @@ impl Writer<'_> {
     }
 
     fn tell_of_wait(&self, is_long: bool, wal_bytes: u64) {
-        let cause = is_long.then(|| {
-            format!(
-                "a read that is held open on data.db has grown data.db-wal to {} MiB, half of the \
-                 room on the disk, so this node applies nothing until that read ends",
-                wal_bytes >> 20
-            )
-        });
+        let cause = is_long.then(|| cause_of_wait(wal_bytes));
         let refusal =
             |cause| ApiError::new(Code::NotReady, format!("{cause}; nothing was written"));
         if self.shared.queue.lock().suspend(cause.as_ref().map(refusal)) {

@@ -1,8 +1,10 @@
 //! Followers, on real processes.
 
+mod disks;
 mod faults;
 mod grants;
 mod holding_back;
+mod protocol;
 mod resuming;
 
 use std::ops::Deref;
@@ -268,6 +270,33 @@ fn schema_changes_come_whole_and_fetch_no_row_again() {
     member.migrate("DROP VIEW ranked").ok();
     site.assert_equal(&member.migrate("DROP TABLE things").token(), "n0", &["f0", "f1"]);
     follower.query("", "SELECT * FROM things").refused(400, "bad_sql", "no such table");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_column_that_is_added_and_then_given_a_computed_default_comes_too() {
+    let site = Site::up(1, 1);
+    let member = site.at("n0");
+    site.await_followers(&fill(&member, 100));
+    let url = site.node("n0").unwrap().pg;
+    let (client, connection) = tokio_postgres::connect(&url, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    let migration = "BEGIN; ALTER TABLE items ADD COLUMN created timestamptz; \
+                     ALTER TABLE items ALTER COLUMN created SET DEFAULT now(); \
+                     UPDATE items SET created = now(); COMMIT";
+    client.batch_execute(migration).await.unwrap();
+    site.assert_equal(&member.write("DELETE FROM items WHERE id = 1").token(), "n0", &["f0"]);
+}
+
+/// On a member the stream goes on.
+#[test]
+fn known_issue_a_change_to_another_tables_schema_ends_a_stream_of_updates() {
+    let site = Site::up(1, 1);
+    let (_, mut updates) = open(&site.at("f0"), "/v1/updates/items", Some(""));
+    let member = site.at("n0");
+    site.await_followers(&member.migrate("CREATE TABLE other (k INT PRIMARY KEY)").token());
+    member.write("INSERT INTO items VALUES (1, 0)").ok();
+    let next = updates.next().unwrap();
+    assert!(next.get("error").is_some(), "{next}");
 }
 
 #[test]

@@ -8,8 +8,8 @@ use meshrow_api::{ApiError, Code};
 use meshrow_client::Client;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::follow::{
-    self, Answer, Attempt, Batch, Ending, Frame, Frames, Malformed, Offer, Place, Request, Scope,
-    Step, Terms,
+    self, Answer, Attempt, Batch, Ending, Fitness, Frame, Frames, Malformed, Offer, Place, Request,
+    Scope, Step, Terms,
 };
 use meshrow_core::ids::{Micros, SECOND};
 use meshrow_disk::follow::{Backlog, Draft, now};
@@ -17,7 +17,7 @@ use meshrow_schema::Catalog;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::{Follower, Members};
+use super::{Follower, LACKS_TABLES, Members, PROCESS};
 use crate::Node;
 use crate::node::{shortfall, unblock};
 
@@ -30,6 +30,8 @@ const MEMBERS_LAST: Micros = 5 * SECOND;
 /// With a delay, batches are gathered for one part in this many of it.
 const GATHERED_PART: u32 = 1000;
 const GATHERED_BYTES: usize = 1 << 20;
+/// These words come before the name of each table that an upstream refuses.
+const REFUSES: &str = "refuses the table";
 
 pub(crate) struct Link {
     node: Node,
@@ -41,6 +43,8 @@ pub(crate) struct Link {
     scope: Option<Scope>,
     /// What a comparison that failed had fetched.
     unfinished: Option<Draft>,
+    /// The upstream that its rows have come from, if this process knows.
+    source: Option<usize>,
 }
 
 struct Failure(Ending, String);
@@ -59,7 +63,16 @@ fn failed(why: impl ToString) -> Failure {
 impl Link {
     pub fn new(node: Node, follower: Arc<Follower>) -> Self {
         let (backlog, members) = (follower.following.backlog(), Members::recall(node.clone()));
-        Self { node, follower, backlog, members, heard_at: 0, scope: None, unfinished: None }
+        Self {
+            node,
+            follower,
+            backlog,
+            members,
+            heard_at: 0,
+            scope: None,
+            unfinished: None,
+            source: None,
+        }
     }
 
     pub async fn run(mut self) -> Infallible {
@@ -90,10 +103,34 @@ impl Link {
             self.follower.progress.lock().upstream = None;
             if let Err(Failure(ending, why)) = outcome {
                 following.with(|it| it.on_ended(attempt, now(), ending));
+                self.heed_refusal(attempt.upstream, why.clone()).await;
                 self.note_failure(attempt.upstream, ending, why);
             }
             self.review_members();
         }
+    }
+
+    /// Rows that came from an upstream are no better than that one's own.
+    async fn heed_refusal(&mut self, upstream: usize, why: String) {
+        if self.source.is_some_and(|it| it != upstream) || !why.contains(REFUSES) {
+            return;
+        }
+        let following = self.follower.following.clone();
+        let is_named = move |name: &str| why.contains(&format!("{REFUSES} {name}, because"));
+        if !matches!(unblock(move || Ok(following.doubt(is_named))).await, Ok(Ok(false))) {
+            self.unfinished = None;
+            self.node.end_live_queries();
+        }
+    }
+
+    /// Whether it is to drop the tables that this upstream lacks. That is so once no other offers them,
+    /// if they came from this one or if all lack them.
+    fn may_narrow(&self, upstream: usize) -> bool {
+        let failures = &self.follower.progress.lock().failures;
+        let lacks = |why: &Option<String>| why.as_ref().is_some_and(|it| it.contains(LACKS_TABLES));
+        failures.iter().all(Option::is_some)
+            && lacks(&failures[upstream])
+            && (self.source == Some(upstream) || failures.iter().all(lacks))
     }
 
     fn review_members(&self) {
@@ -118,13 +155,20 @@ impl Link {
     async fn compare(&mut self, attempt: Attempt, terms: Terms) -> Result<(), Failure> {
         let (follower, runtime) = (self.follower.clone(), Handle::current());
         let client = follower.clients.lock()[attempt.upstream].clone();
-        let comparison =
-            Comparison { follower, client, runtime, attempt, failure: Mutex::default() };
+        let may_narrow = self.may_narrow(attempt.upstream);
+        let comparison = Comparison {
+            follower,
+            client,
+            runtime,
+            attempt,
+            may_narrow,
+            failure: Mutex::default(),
+        };
         let mut draft = self.unfinished.take();
         let outcome = unblock(move || Ok((comparison.run(terms, &mut draft), draft))).await;
         let scope;
         (scope, self.unfinished) = outcome.map_err(failed)?;
-        self.scope = Some(scope?);
+        (self.scope, self.source) = (Some(scope?), Some(attempt.upstream));
         Ok(())
     }
 
@@ -139,11 +183,12 @@ impl Link {
         };
         let request = follow::encode(&Request::Stream { place, scope });
         let mut reply = client.ask_upstream(request, SILENCE).await?;
-        self.unfinished = None;
+        (self.unfinished, self.source) = (None, Some(attempt.upstream));
         {
             let mut progress = self.follower.progress.lock();
             progress.upstream = Some((attempt.upstream, false));
             progress.failures.fill(None);
+            progress.is_stuck = false;
         }
         tracing::info!(upstream = self.url(attempt.upstream), "following");
         let delay = self.node.config().follow.as_ref().map_or(Duration::ZERO, |it| it.delay);
@@ -172,7 +217,11 @@ impl Link {
                 }
             }
             if self.heard_at >= since + gathering || bytes >= GATHERED_BYTES {
+                let has_batches = !batches.is_empty();
                 self.hand_on(attempt, std::mem::take(&mut batches)).await?;
+                if has_batches && !self.follower.following.with(|it| it.may_go_on(now())) {
+                    return Err(Failure(Ending::Closed, "it is stale".into()));
+                }
                 (bytes, since) = (0, self.heard_at);
             }
         }
@@ -192,7 +241,9 @@ async fn await_return(node: &Node, follower: &Follower, attempt: Attempt) {
     let probe = async |upstream: usize| {
         let client = follower.clients.lock()[upstream].clone();
         let reply = client.ask_upstream(follow::encode(&Request::Probe), SILENCE).await.ok()?;
-        follow::decode(&reply.whole().await.ok()?).ok()
+        let reply = reply.whole().await.ok()?;
+        let is_itself = follow::decode::<(Fitness, u64)>(&reply).is_ok_and(|it| it.1 == *PROCESS);
+        follow::decode(&reply).ok().filter(|_| !is_itself)
     };
     while let Some(stay) = follower.following.with(|it| it.stay(now())) {
         tokio::time::sleep(Duration::from_micros(stay)).await;
@@ -213,6 +264,7 @@ struct Comparison {
     client: Client,
     runtime: Handle,
     attempt: Attempt,
+    may_narrow: bool,
     /// Why a question got no answer.
     failure: Mutex<Option<Failure>>,
 }
@@ -222,6 +274,7 @@ impl Comparison {
     fn run(&self, terms: Terms, unfinished: &mut Option<Draft>) -> Result<Scope, Failure> {
         let (following, upstream) = (&self.follower.following, self.attempt.upstream);
         let (own, scope) = following.holdings().map_err(failed)?;
+        let scope = if self.may_narrow { Scope::default() } else { scope };
         let offer: Offer = self.ask(&Request::Hello(terms.hello(&own, scope)))?;
         let (offered_at, outline) = (now(), FleetState::from(&offer.outline));
         let goes_back =
@@ -229,7 +282,12 @@ impl Comparison {
         let catalog: Catalog =
             serde_json::from_slice(&offer.catalog).map_err(|_| failed(Malformed))?;
         self.follower.progress.lock().upstream = Some((upstream, true));
-        let mut draft = following.draft(&offer.scope, unfinished.take()).map_err(failed)?;
+        let failed_here = |error: &dyn std::fmt::Display| {
+            self.follower.progress.lock().is_stuck = true;
+            failed(format!("the comparison failed here: {error}"))
+        };
+        let draft = following.draft(&offer.scope, unfinished.take());
+        let mut draft = draft.map_err(|error| failed_here(&error))?;
         let ask = |table, ask| {
             self.ask::<Answer>(&Request::Ask { moment: offer.moment, table, ask }).map_err(
                 |failure| {
@@ -243,9 +301,7 @@ impl Comparison {
         if let Err(error) = outcome {
             let failure = self.failure.lock().take();
             *unfinished = failure.is_some().then_some(draft);
-            return Err(
-                failure.unwrap_or_else(|| failed(format!("the comparison failed here: {error}")))
-            );
+            return Err(failure.unwrap_or_else(|| failed_here(&error)));
         }
         let item = draft.finish(outline, goes_back);
         following.with(|it| it.on_compared(self.attempt, offered_at, offer.place, item));

@@ -8,7 +8,7 @@ mod link;
 mod members;
 mod settings;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use meshrow_api::{ApiError, Code};
@@ -23,6 +23,13 @@ pub use self::settings::Follow;
 
 /// The PostgreSQL port knows it by these words.
 pub const READ_ONLY: &str = "permission denied: this node is a follower";
+
+/// How an upstream says that it lacks a table which its follower has.
+pub(crate) const LACKS_TABLES: &str =
+    "permission denied: the upstream does not itself follow all of the follower's tables";
+
+/// It ends the reply to a probe, so that a follower can tell that it has asked itself.
+pub(crate) static PROCESS: LazyLock<u64> = LazyLock::new(|| fastrand::u64(..));
 
 pub(crate) fn refusal() -> ApiError {
     ApiError::new(Code::Forbidden, format!("{READ_ONLY}, which only answers reads. Ask a member"))
@@ -51,6 +58,8 @@ pub(crate) struct Progress {
     pub upstream: Option<(usize, bool)>,
     /// Why each upstream last failed, unless one has worked since.
     pub failures: Vec<Option<String>>,
+    /// The last comparison failed through no fault of its upstream's.
+    pub is_stuck: bool,
     pub bytes_in: u64,
     pub comparisons: u64,
     pub tables_read: u64,

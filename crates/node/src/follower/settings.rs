@@ -40,6 +40,11 @@ impl Follow {
                 bail!("a follower is no member of the fleet, so it takes no `{name}`");
             }
         }
+        // The log and status name each upstream.
+        ensure!(
+            !upstreams.iter().any(|url| url.contains('@')),
+            "a URL in `follow` has a user or a password: give the token in `access-token-file`"
+        );
         let access_token = match token(&given.access_token, &given.access_token_file)? {
             None => token(&file.access_token, &file.access_token_file)?,
             token => token,
@@ -97,5 +102,13 @@ mod tests {
         let member = Options { secret: Some("s".into()), ..Options::default() };
         assert!(Follow::of(&follower, &member).err().unwrap().to_string().contains("`secret`"));
         assert!(Follow::of(&member, &member).unwrap().is_none());
+    }
+
+    #[test]
+    fn a_url_with_a_password_is_refused_and_not_repeated() {
+        let given =
+            Options { follow: vec!["http://f:hunter2@a:7480".into()], ..Options::default() };
+        let error = format!("{:#}", Follow::of(&given, &Options::default()).err().unwrap());
+        assert!(error.contains("access-token-file") && !error.contains("hunter2"), "{error}");
     }
 }

@@ -22,7 +22,7 @@ use super::queues::Ends;
 use super::reply::{self, Failure, Reply};
 use super::routes::{App, Who};
 use super::senders::{Handover, Takeover};
-use crate::follower::{Order, refusal};
+use crate::follower::{Order, PROCESS, refusal};
 use crate::{Node, Visitor, record};
 
 pub(super) const FOLLOW: &str = "/v1/follow";
@@ -56,13 +56,13 @@ pub(super) async fn serve(
     takeover: Option<Extension<Takeover>>,
     mut body: Body,
 ) -> Reply {
-    let request = follow::decode(&body::read(&mut body, body::MAX_OTHER_BYTES).await?);
+    let request = follow::Request::decode(&body::read(&mut body, body::MAX_OTHER_BYTES).await?);
     let body = match request.map_err(|error| ApiError::new(Code::BadRequest, error))? {
         follow::Request::Hello(hello) => node.greet_follower(&caller, hello).await?.into(),
         follow::Request::Ask { moment, table, ask } => {
             node.answer_follower(&caller, (moment, table), ask).await?.into()
         }
-        follow::Request::Probe => follow::encode(&node.fitness().await?).into(),
+        follow::Request::Probe => follow::encode(&(node.fitness().await?, *PROCESS)).into(),
         follow::Request::Stream { place, scope } => {
             let batches = node.stream_to_follower(&caller, place, &scope)?;
             let visitor = Visitor { caller: &caller, address: ends.map(|it| it.client) };

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use meshrow_api::words::span;
-use meshrow_api::{ApiError, Code, Following, Status};
+use meshrow_api::{ApiError, Code, Following, State, Status};
 use meshrow_disk::follow::Condition;
 
 use super::{Node, unblock};
@@ -51,6 +51,22 @@ impl Node {
             Ok(())
         })
         .await
+    }
+
+    /// What keeps a follower from showing changes, whatever its upstreams do.
+    pub(super) fn follower_hindrance(&self) -> Option<(State, String)> {
+        let follower = self.0.follower.as_ref()?;
+        if let Some(failure) = &follower.following.conditions().borrow().failure {
+            return Some((State::ReadOnly, format!("its storage failed: {failure}")));
+        }
+        let why = if meshrow_store::refused::is_any() {
+            "its upstream refuses a table whose rows differ from its peers', so it refuses that too"
+        } else if follower.progress.lock().is_stuck {
+            "it cannot take its upstream's rows, and its status says why"
+        } else {
+            return None;
+        };
+        Some((State::Stalled, why.into()))
     }
 
     /// Why a follower is not keeping up, if it knows. Health needs no token, so this names no table.

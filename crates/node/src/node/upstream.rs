@@ -1,6 +1,6 @@
 //! What this node does for its followers, within each one's grants.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,17 +9,23 @@ use meshrow_core::fleet_state::{FleetState, Standing};
 use meshrow_core::follow::{self, Ask, Fitness, Hello, Offer, Place, Scope, Tree};
 use meshrow_core::rows::TableId;
 use meshrow_disk::follow::{Moment, Stream, Upstream, now};
-use meshrow_schema::Table;
-use meshrow_store::{Caller, Tables, refused};
+use meshrow_schema::{Catalog, Table};
+use meshrow_store::{Caller, SchemaHistory, Tables, refused};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::timeout;
 
 use super::{Node, Urgency, internal, unblock};
+use crate::follower::LACKS_TABLES;
 use crate::host::Running;
 
-/// The moments that are kept at one time. A follower whose moment goes keeps what it has fetched.
+/// The moments that are kept at one time. While all are in use, newcomers wait and share the next.
 const MOMENTS: usize = 3;
+/// A follower that has neither asked nor finished for this long may lose its moment to a newcomer. It
+/// keeps what it has fetched.
+const IN_USE_FOR: Duration = Duration::from_secs(10);
+/// A newcomer that has waited this long is sent back, before it takes this node for dead.
+const WAIT_FOR_MOMENT: Duration = Duration::from_secs(6);
 /// A moment is offered for this long, so that followers who return together share its trees.
 const OFFERED_FOR: Duration = Duration::from_secs(20);
 /// It is kept for this long after its last use. Followers build their indexes meanwhile.
@@ -31,6 +37,7 @@ const QUEUE_TIME: Duration = Duration::from_secs(2);
 /// A follower that comes from another upstream may be this far ahead, and is kept waiting so long.
 const AHEAD: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+const BUSY: &str = "it is busy with followers' comparisons";
 
 pub(super) struct Followers {
     pub upstream: Upstream,
@@ -45,9 +52,30 @@ struct Open {
     id: u64,
     moment: Moment,
     /// It was frozen after this.
-    began: Instant,
+    began: Mutex<Instant>,
     used_at: Mutex<Instant>,
+    /// The followers that were offered it, and have yet to ask for a stream.
+    users: Mutex<usize>,
+    /// [`refused::changes`] before it was frozen.
+    refusals: u64,
     trees: HashMap<TableId, OnceCell<Tree>>,
+}
+
+impl Open {
+    fn is_in_use(&self) -> bool {
+        *self.users.lock() > 0 && self.used_at.lock().elapsed() < IN_USE_FOR
+    }
+}
+
+/// It names every one of the caller's tables that is refused, so that a follower can refuse them too.
+fn check_served(catalog: &Catalog, caller: &Caller) -> Result<(), ApiError> {
+    let tables = catalog.tables.iter().filter(|it| refused::is_any() && caller.may_read(&it.name));
+    let refusals =
+        tables.filter_map(|it| refused::check_tables(catalog, |name| name == it.name).err());
+    let join = |all: ApiError, it: ApiError| {
+        ApiError::new(Code::NotReady, format!("{}; {}", all.error, it.error))
+    };
+    refusals.reduce(join).map_or(Ok(()), Err)
 }
 
 impl Followers {
@@ -85,8 +113,10 @@ impl Node {
         let Followers { upstream, moments, .. } = &self.0.followers;
         loop {
             moments.lock().retain(|it| {
-                it.used_at.lock().elapsed() < KEPT_FOR && upstream.epoch_of(it.moment.place).is_ok()
-                    || Arc::strong_count(it) > 1
+                // A follower can finish with a moment whose epoch has ended, and then take a patch.
+                let is_awaited = *it.users.lock() > 0 && it.refusals == refused::changes();
+                let is_useful = is_awaited || upstream.epoch_of(it.moment.place).is_ok();
+                is_useful && it.used_at.lock().elapsed() < KEPT_FOR || Arc::strong_count(it) > 1
             });
             if upstream.streams() > 0 {
                 self.note_staleness().await;
@@ -121,10 +151,10 @@ impl Node {
 
     /// Gives an encoded [`Offer`].
     pub async fn greet_follower(&self, caller: &Caller, hello: Hello) -> Result<Vec<u8>, ApiError> {
-        let arrived = Instant::now();
-        self.readers()?;
+        let (arrived, readers) = (Instant::now(), self.readers()?);
         let check = |own: &FleetState| {
-            let why = hello.shown.as_ref().and_then(|shown| shortfall(own.standing(shown)));
+            let why =
+                hello.shown.as_ref().and_then(|shown| shortfall(own.standing(shown, &hello.runs)));
             why.map_or(Ok(()), |why| Err(ApiError::new(Code::Conflict, why)))
         };
         while self.0.disk.with_fleet_state(check).is_err() && arrived.elapsed() < AHEAD {
@@ -140,26 +170,33 @@ impl Node {
                 ));
             }
         }
-        let is_recent = |it: &Open| !hello.wants_present && it.began.elapsed() < OFFERED_FOR;
+        let is_recent = |it: &Open| !hello.wants_present && it.began.lock().elapsed() < OFFERED_FOR;
         let covered = Instant::now();
-        let open = self
-            .moment(|it| it.began >= covered || is_recent(it) && check(&it.moment.outline).is_ok());
+        let open = self.moment(|it| {
+            *it.began.lock() >= covered || is_recent(it) && check(&it.moment.outline).is_ok()
+        });
         let (open, caller) = (open.await?, caller.clone());
         check(&open.moment.outline)?;
         let scope = open.moment.scope.and(&granted(&caller));
         if !scope.includes(&hello.scope.and(&granted(&caller))) {
-            let why = "permission denied: the upstream does not itself follow all of the follower's tables";
-            return Err(ApiError::new(Code::Forbidden, why));
+            return Err(ApiError::new(Code::Forbidden, LACKS_TABLES));
         }
-        refused::check_tables(open.moment.schema.catalog(), |name| caller.may_read(name))?;
+        check_served(open.moment.schema.catalog(), &caller)?;
+        *open.users.lock() += 1;
         self.unblock_as(Urgency::Bulk, move || {
             let Moment { place, outline, schema, .. } = &open.moment;
             let catalog =
                 serde_json::to_vec(&**caller.visible(schema)?.catalog()).map_err(internal)?.into();
             let outline = outline.advance_since(&FleetState::default());
             let mut patches = hello.since.map(|it| open.moment.patches(it)).unwrap_or_default();
-            let is_granted = |table: &Table| caller.may_read(&table.name);
-            patches.retain(|(id, _)| schema.catalog().table_by_id(*id).is_some_and(is_granted));
+            if !patches.is_empty() && scope != Scope::All {
+                // A patch has the keys of deleted rows, so its table must never have been withheld.
+                let (had, names) = (hello.scope.and(&scope), readers.with(SchemaHistory::names)?);
+                let was_had = |name: &str| matches!(&had, Scope::Named(it) if it.contains(name));
+                let tables = names.tables.iter().filter(|it| it.names().all(was_had));
+                let ids = HashSet::<_>::from_iter(tables.filter_map(|it| it.id));
+                patches.retain(|(id, _)| ids.contains(id));
+            }
             let (moment, place) = (open.id, *place);
             Ok(follow::encode(&Offer { moment, place, outline, scope, catalog, patches }))
         })
@@ -178,26 +215,40 @@ impl Node {
         if let Some(open) = found() {
             return Ok(open);
         }
+        let give_up = Instant::now() + WAIT_FOR_MOMENT;
         let _turn = freezing.lock().await;
         if let Some(open) = found() {
             return Ok(open);
         }
-        if let Some(began) = latest().map(|it| it.began) {
+        while moments.lock().iter().filter(|it| it.is_in_use()).count() >= MOMENTS {
+            if Instant::now() > give_up {
+                return Err(ApiError::new(Code::Overloaded, BUSY));
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        if let Some(began) = latest().map(|it| *it.began.lock()) {
             tokio::time::sleep_until((began + GAP).into()).await;
         }
-        let (began, source) = (Instant::now(), upstream.clone());
+        let (began, refusals, source) = (Instant::now(), refused::changes(), upstream.clone());
         let not_ready =
             |why| ApiError::new(Code::NotReady, format!("this node is not ready: {why}"));
         let moment = unblock(move || source.freeze().map_err(not_ready)).await?;
         self.readers()?;
-        let trees =
-            moment.schema.catalog().tables.iter().map(|it| (it.id, OnceCell::new())).collect();
-        let open =
-            Arc::new(Open { id: fastrand::u64(..), moment, began, used_at: began.into(), trees });
         let mut moments = moments.lock();
-        if moments.len() == MOMENTS {
-            let idlest = (0..MOMENTS).min_by_key(|at| *moments[*at].used_at.lock());
-            moments.remove(idlest.unwrap_or(0));
+        let is_same = |it: &Arc<Open>| (it.moment.place, it.refusals) == (moment.place, refusals);
+        let open = moments.iter().position(is_same).map(|at| moments.remove(at));
+        let open = open.unwrap_or_else(|| {
+            let tables = &moment.schema.catalog().tables;
+            let trees = tables.iter().map(|it| (it.id, OnceCell::new())).collect();
+            let (id, users) = (fastrand::u64(..), Mutex::default());
+            let (began, used_at) = (began.into(), began.into());
+            Arc::new(Open { id, moment, began, used_at, users, refusals, trees })
+        });
+        (*open.began.lock(), *open.used_at.lock()) = (began, Instant::now());
+        while moments.len() >= MOMENTS {
+            let idle = (0..moments.len()).filter(|at| !moments[*at].is_in_use());
+            let Some(idlest) = idle.min_by_key(|at| *moments[*at].used_at.lock()) else { break };
+            moments.remove(idlest);
         }
         moments.push(open.clone());
         Ok(open)
@@ -228,7 +279,7 @@ impl Node {
             }
             followers.threads.clone().acquire_owned().await.map_err(internal)
         };
-        let busy = |_| ApiError::new(Code::Overloaded, "it is busy with followers' comparisons");
+        let busy = |_| ApiError::new(Code::Overloaded, BUSY);
         let (turn, table) = (timeout(QUEUE_TIME, turn).await.map_err(busy)??, table.clone());
         self.unblock_as(Urgency::Bulk, move || {
             let (_turn, tree) = (turn, open.trees[&table.id].get().expect("it has grown"));
@@ -253,7 +304,11 @@ impl Node {
         place: Place,
         scope: &Scope,
     ) -> Result<Stream, ApiError> {
-        let upstream = &self.0.followers.upstream;
+        let Followers { upstream, moments, .. } = &self.0.followers;
+        if let Some(finished) = moments.lock().iter().find(|it| it.moment.place == place) {
+            let mut users = finished.users.lock();
+            *users = users.saturating_sub(1);
+        }
         let (schema, own) = upstream.epoch_of(place).map_err(|_| gone())?;
         if own.and(&granted(caller)) != *scope {
             return Err(gone());
@@ -262,7 +317,7 @@ impl Node {
         // Whatever would fail these checks later ends the stream.
         let stream = upstream.stream(place, tables.map(|it| it.id).collect());
         self.readers()?;
-        refused::check_tables(schema.catalog(), |name| caller.may_read(name))?;
+        check_served(schema.catalog(), caller)?;
         Ok(stream)
     }
 }

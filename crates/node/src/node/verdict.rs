@@ -87,6 +87,7 @@ impl Node {
         let disk = self.0.disk.stats();
         let stuck = disk.stuck.or(disk.refused.first().map(|_| REFUSING.into()));
         let stuck = stuck.map(|cause| (State::Stalled, cause));
+        let stuck = self.follower_hindrance().or(stuck);
         stuck.or_else(|| self.stalled_vote().map(|cause| (State::ReadOnly, cause)))
     }
 

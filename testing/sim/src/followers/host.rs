@@ -274,7 +274,10 @@ impl World {
         while let Some(frame) = frames.take().expect("an upstream's frames decode") {
             match frame {
                 Frame::Batch(batch) => {
-                    host.follower.on_batches(attempt, now, batch.to, Item::Batch(batch))
+                    host.follower.on_batches(attempt, now, batch.to, Item::Batch(batch));
+                    if !host.follower.may_go_on(now) {
+                        return Err(Ending::Closed);
+                    }
                 }
                 Frame::Beat(beat) if !host.follower.on_beat(attempt, now, beat) => {
                     self.count("stale upstreams left", true);

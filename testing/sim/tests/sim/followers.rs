@@ -163,3 +163,26 @@ fn a_stream_gets_only_the_members_that_have_changed_unless_it_has_missed_a_chang
         assert_eq!(bytes.len() > 300, is_whole);
     }
 }
+
+#[test]
+fn it_leaves_a_stream_whose_backlog_lets_no_beat_through() {
+    let (mut follower, attempt) = with_last_upstream();
+    for second in 1..=10 {
+        follower.on_batches(attempt, second * SECOND, second, ());
+        assert_eq!(follower.may_go_on(second * SECOND), second < 10);
+    }
+}
+
+/// A member that is cut off still writes reports, each of which waits in the queue for the whole delay.
+#[test]
+fn known_issue_with_a_delay_it_never_leaves_a_stale_upstream_that_sends_batches() {
+    let mut follower = Follower::new(2, 12 * SECOND, false, 0);
+    follower.on_opened(0, true);
+    follower.go_on_from((0, Place::default()));
+    let Step::Stream(attempt, _) = follower.step(0) else { panic!("it must stream") };
+    for now in (1..300).map(|it| it * SECOND) {
+        follower.on_batches(attempt, now, now, ());
+        follower.take_due(now, |()| true).map(|due| follower.on_shown(due.fresh_at));
+        assert!(follower.on_beat(attempt, now, follow::Beat { sent_at: now, stale: Some(now) }));
+    }
+}

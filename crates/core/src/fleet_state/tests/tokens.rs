@@ -68,6 +68,25 @@ fn a_token_does_not_pass_on_the_other_side_of_a_fork_once_its_write_is_sealed() 
 }
 
 #[test]
+fn a_follower_of_one_side_of_a_fork_goes_back_once_the_other_has_retired_that_side() {
+    let mut nodes = fleet::<3>();
+    let ids = nodes.each_ref().map(|node| node.id);
+    nodes[0].decree(Decree::Voters(ids.into()));
+    share(&mut nodes);
+    let (majority, forced) = nodes.split_at_mut(2);
+    forced[0].decree(Decree::Voters(vec![ids[2]]));
+    ids[..2].iter().for_each(|id| retire(forced, *id));
+    forced[0].write(&[]);
+    seal(forced);
+    let shown = forced[0].fleet_state.outline();
+    let standing = |node: &Node| node.fleet_state.standing(&shown.reach().unwrap(), &shown.runs());
+    assert_eq!(standing(&majority[0]), Standing::Behind);
+    retire(majority, ids[2]);
+    seal(majority);
+    assert_eq!(standing(&majority[0]), Standing::HasGivenUp);
+}
+
+#[test]
 fn a_fleet_that_has_forgotten_its_old_runs_does_not_take_a_forks_pruned_writes_for_those() {
     let mut nodes = fleet::<3>();
     nodes[1].write(&[]);

@@ -72,6 +72,14 @@ impl Shown {
         self.mark.lock().advance(fleet_state);
     }
 
+    /// Does the same as [`set`](Self::set) for a file that is known to have all that readers have seen.
+    /// Its fleet state may still lack some of the last, which is set before its rows are shown.
+    pub fn resume(&self, fleet_state: &FleetState) {
+        let latest = &mut *self.latest.lock();
+        *latest = Latest { fleet_state: fleet_state.clone(), ..Latest::default() };
+        self.token.store(None);
+    }
+
     /// Does the same as [`set`](Self::set) for a file that readers go on reading while `swap` replaces it.
     /// If that takes writes back, no token covers both its old rows and its new ones, so no read that
     /// overlaps it gets one.

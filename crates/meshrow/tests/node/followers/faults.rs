@@ -8,7 +8,8 @@ use serde_json::json;
 
 use super::{Site, fill, following, mark_of};
 use crate::damage::flip_in;
-use crate::harness::{Http, eventually, numbers};
+use crate::harness::{Http, TestFleet, eventually, numbers};
+use crate::process::Process;
 
 fn warns(node: &Http, words: &str) {
     eventually("it warns", || node.status()["warnings"].to_string().contains(words));
@@ -282,6 +283,79 @@ fn with_a_full_disk_it_goes_on_answering_and_later_catches_up() {
         follower.status()["reason"].to_string().contains("storage failed")
     });
     assert_eq!(follower.count(), 1);
+    follower.get("/v1/health").refused(503, "not_ready", "storage failed");
     limit_files(None);
+    follower.await_health();
     site.assert_equal(&token, "n0", &["f0"]);
+}
+
+#[test]
+fn a_damaged_copy_is_not_replaced_by_one_that_lacks_a_write_unless_it_says_so() {
+    let (site, follower) = site_with_a_lone_write();
+    site.stop("f0").and_then(|_| site.start("f0")).unwrap();
+    flip_in(&site.file("f0"), b"lone", 0, 1);
+    eventually("it has dropped its copy", || follower.status()["state"] == "catching_up");
+    site.kill("f0").unwrap();
+    warns(&site.launch("f0"), "lacks writes that the follower has shown");
+    follower.query("", "SELECT * FROM items").refused(503, "not_ready", "catch up");
+    follower.post("/v1/follow/rewind", "").ok();
+    follower.await_health();
+    assert_eq!(follower.rows("SELECT id FROM items"), json!([[2]]));
+    assert_eq!(following(&follower)["setbacks"], 1);
+}
+
+#[test]
+fn a_trusted_disk_that_has_never_caught_up_still_waits_after_a_restart() {
+    let fleet = TestFleet::up(3, 1);
+    crate::members::await_voters(&fleet, 3);
+    fleet.kill("n1,n2").unwrap();
+    eventually("it is stale", || fleet.n(0).get("/v1/health?max_stale=1").status == 503);
+    let (dir, follow) = (tempfile::tempdir().unwrap(), format!("--follow={}", fleet.n(0).url));
+    for _ in 0..2 {
+        let mut node = Process::start(dir.path(), &[&follow, "--trust-disk"]);
+        eventually("it has the rows", || {
+            let status = node.http.status();
+            status["decree"].as_u64() > Some(0) && status["following"]["upstream"].is_string()
+        });
+        node.http.query("", "SELECT * FROM items").refused(503, "not_ready", "catch up");
+        node.terminate();
+    }
+}
+
+#[test]
+fn it_puts_its_mark_back_if_a_cleaner_removes_that() {
+    let site = Site::up(1, 1);
+    let (follower, mark) = (site.at("f0"), mark_of(&site.at("f0")));
+    fs::remove_file(&mark).unwrap();
+    eventually("the mark is back", || mark.metadata().is_ok_and(|it| it.len() > 0));
+    site.kill("n0,f0").and_then(|_| site.start("f0")).unwrap();
+    assert_eq!(follower.count(), 0);
+}
+
+#[test]
+fn it_refuses_a_table_that_its_upstream_refuses_until_it_has_compared_that_again() {
+    let fleet = TestFleet::up(3, 1);
+    crate::members::await_voters(&fleet, 3);
+    fleet.n(0).migrate("CREATE TABLE other (k INT PRIMARY KEY)").ok();
+    let token = fleet.n(0).write("INSERT INTO items VALUES (1, 'right')").token();
+    let (dir, follow) = (tempfile::tempdir().unwrap(), format!("--follow={}", fleet.n(2).url));
+    let mut node = Process::start(dir.path(), &[&follow]);
+    node.http.await_health();
+    node.http.rows_after(&token, "SELECT 1");
+    fleet.tamper("n2", "UPDATE items SET value = 'wrong'");
+    let is_refused = |node: &Process| {
+        node.http.query("", "SELECT * FROM items").body.contains("refuses the table items")
+    };
+    eventually("it refuses the table", || is_refused(&node));
+    node.http.get("/v1/health").refused(503, "not_ready", "refuses");
+    assert_eq!(node.http.rows("SELECT * FROM other"), json!([]));
+
+    node.terminate();
+    fleet.kill("n2").unwrap();
+    let mut node = Process::start(dir.path(), &[&follow]);
+    eventually("it still does", || is_refused(&node));
+    node.terminate();
+    let node = Process::start(dir.path(), &[&format!("--follow={}", fleet.n(0).url)]);
+    node.http.await_health();
+    assert_eq!(node.http.rows("SELECT value FROM items"), json!([["right"]]));
 }

@@ -9,6 +9,7 @@ use serde_json::json;
 use super::Site;
 use crate::grants::{As, TAIL};
 use crate::harness::{eventually, numbers};
+use crate::process::Process;
 
 const SCHEMA: [&str; 6] = [
     "CREATE TABLE routes (id INT PRIMARY KEY, host TEXT)",
@@ -24,7 +25,7 @@ fn tokens(grant: &str) -> String {
 }
 
 /// All nodes read one tokens file.
-fn site(followers: usize) -> Site {
+pub(super) fn site(followers: usize) -> Site {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("tokens"), tokens("routes,certs")).unwrap();
     let flag = format!("--tokens-file={}", dir.path().join("tokens").display());
@@ -83,9 +84,7 @@ fn no_byte_of_another_table_reaches_it_or_stays_once_its_grant_is_narrowed() {
         follower.post(&write(&site, 10_000), json!("SELECT count(*) FROM routes")).rows(),
         json!([[6000]])
     );
-    eventually("its file has none of it", || {
-        !holders(&dir, "SECRETKEY\\|private_key").contains("data.db\n")
-    });
+    eventually("no file has any of it", || holders(&dir, "SECRETKEY\\|private_key").is_empty());
     site.stop("f0").unwrap();
     assert_eq!(holders(&dir, "SECRETKEY\\|private_key"), "");
 
@@ -150,4 +149,33 @@ fn it_keeps_a_table_rather_than_follow_a_follower_that_lacks_it() {
     site.kill("n0").and_then(|_| site.start("f1")).unwrap();
     eventually("it is refused", || last.get("/v1/status").body.contains("does not itself follow"));
     assert_eq!(last.query("SELECT count(*) FROM certs").rows(), json!([[2000]]));
+}
+
+#[test]
+fn it_drops_a_table_that_its_only_upstream_has_lost() {
+    let site = site(1);
+    let (dir, follow) = (tempfile::tempdir().unwrap(), format!("--follow={}", site.at("f0").url));
+    let last = Process::start(dir.path(), &[&follow, &format!("--access-token=edge{TAIL}")]);
+    last.http.await_health();
+    last.http.post(&write(&site, 0), json!("SELECT * FROM certs")).rows();
+    reload(&site, "n0", &tokens("routes"));
+    eventually("the table goes", || last.http.query("", "SELECT * FROM certs").status == 400);
+    let routes = last.http.post(&write(&site, 5000), json!("SELECT count(*) FROM routes"));
+    assert_eq!(routes.rows(), json!([[4000]]));
+    eventually("no file has any of it", || holders(dir.path(), "SECRETKEY").is_empty());
+}
+
+#[test]
+fn its_tokens_outlast_a_crash_though_they_cover_only_writes_to_other_tables() {
+    let site = site(1);
+    let (member, node) = (site.at("n0"), site.at("f0"));
+    for id in 0..3 {
+        let token =
+            As(&member, "ops").write(&format!("INSERT INTO bills VALUES ({id}, 0)")).token();
+        let after = format!("/v1/queries?timeout=20&after={token}");
+        As(&node, "ops").post(&after, json!("SELECT 1")).rows();
+        site.partition("f0").and_then(|_| site.kill("f0")).and_then(|_| site.start("f0")).unwrap();
+        As(&node, "ops").post(&after, json!("SELECT 1")).rows();
+        site.heal().unwrap();
+    }
 }

@@ -1,0 +1,48 @@
+//! What a follower must remember apart from its rows, each in a small file of its directory.
+
+use std::io::{self, Write};
+
+use meshrow_core::follow;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Directory;
+use crate::directory::if_there;
+
+#[derive(Clone, Copy)]
+pub(super) struct Note(&'static str);
+
+/// The copy has caught up at some time, so `--trust-disk` has something to trust.
+pub(super) const ANSWERED: Note = Note("answered");
+/// The outline and the setbacks of a damaged copy, until another has taken its place.
+pub(super) const DISCARDED: Note = Note("discarded");
+/// The files may still have bytes of a table that it may no longer read.
+pub(super) const NARROWED: Note = Note("narrowed");
+/// The tables that it refuses, until it has compared them.
+pub(super) const DOUBTED: Note = Note("doubted");
+
+impl Note {
+    pub fn is_in(self, dir: &Directory) -> bool {
+        dir.path().join(self.0).exists()
+    }
+
+    pub fn read<T: DeserializeOwned>(self, dir: &Directory) -> Option<T> {
+        follow::decode(&std::fs::read(dir.path().join(self.0)).ok()?).ok()
+    }
+
+    pub fn write(self, dir: &Directory, value: &impl Serialize) -> io::Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(dir.path())?;
+        file.write_all(&follow::encode(value))?;
+        file.as_file().sync_all()?;
+        file.persist(dir.path().join(self.0))?;
+        meshrow_log::sync_dir(dir.path())
+    }
+
+    pub fn remove(self, dir: &Directory) -> io::Result<()> {
+        if !self.is_in(dir) {
+            return Ok(());
+        }
+        if_there(std::fs::remove_file(dir.path().join(self.0)))?;
+        meshrow_log::sync_dir(dir.path())
+    }
+}

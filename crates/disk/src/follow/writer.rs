@@ -1,0 +1,392 @@
+//! The one thread that writes to a follower's directory. It opens that again after each failure.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use meshrow_core::fleet_state::FleetState;
+use meshrow_core::follow::{Batch, Due, MAX_BATCH_BYTES};
+use meshrow_store::{Admission, Alarm, Readers, Schema, refused};
+
+use super::backlog::{Content, Item};
+use super::draft::Draft;
+use super::following::Inner;
+use super::mark::Mark;
+use super::notes::{ANSWERED, DISCARDED, DOUBTED, NARROWED};
+use super::now;
+use super::replica::Replica;
+use super::room::Room;
+use super::upstream::BEAT;
+use crate::Error;
+use crate::recovery::{full, set_aside};
+use crate::writer::room::LOOK_EVERY;
+
+const RETRY: Duration = Duration::from_secs(1);
+/// While reads wait for a checkpoint, it is taken a step further this often.
+const TEND_EVERY: Duration = Duration::from_millis(2);
+/// Every page is checked this often for each GiB of file, and no more often than the second time.
+const SCRUB_REST: (Duration, Duration) = (Duration::from_secs(120), Duration::from_secs(10));
+
+type Chore = Option<JoinHandle<Result<(), Error>>>;
+
+pub(super) struct Writer<'a> {
+    inner: &'a Arc<Inner>,
+    mark: Mark,
+    readers: Readers,
+    /// Other programs may open the file for as long as those readers answer.
+    admission: Option<Admission>,
+    may_answer: bool,
+    beat_at: Instant,
+    alarm: Alarm,
+    scrubbed_at: Instant,
+    scrub: Chore,
+    trim: Chore,
+    room: Room,
+    /// See [`NARROWED`].
+    is_narrowed: bool,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(inner: &'a Arc<Inner>) -> Self {
+        Self {
+            inner,
+            mark: Mark::open(&inner.dir),
+            readers: Readers::open(&inner.shared.db_path),
+            admission: None,
+            may_answer: false,
+            beat_at: Instant::now(),
+            alarm: Alarm::listen(),
+            scrubbed_at: Instant::now(),
+            scrub: None,
+            trim: None,
+            room: Room::default(),
+            is_narrowed: false,
+        }
+    }
+
+    pub fn run(mut self) -> Result<(), Error> {
+        let Inner { dir, shared, hub, replica, follower, changes, condition, .. } = &**self.inner;
+        loop {
+            let work = std::panic::AssertUnwindSafe(|| self.open().and_then(|()| self.work()));
+            let outcome = std::panic::catch_unwind(work)
+                .unwrap_or_else(|_| Err(Error::Storage("the writer met a bug".into())));
+            self.trim.take().map(JoinHandle::join);
+            let mut closing = replica.lock().take();
+            let place = follower.lock().place();
+            follower.lock().on_closed();
+            hub.change(|ring| ring.cut(None));
+            changes.send_replace(());
+            self.mark.tend(dir);
+            let outcome = outcome.and_then(|has_forgotten| {
+                self.scrub.take_if(|_| has_forgotten).map(JoinHandle::join);
+                closing.take().map_or(Ok(()), |it| it.close(dir, place))?;
+                // Closing has removed the page journal, which had the last of those bytes.
+                Ok(if has_forgotten { NARROWED.remove(dir) } else { Ok(()) }?)
+            });
+            let mut error = match outcome {
+                Ok(()) if shared.is_stopping() => return Ok(()),
+                Ok(()) => continue,
+                Err(error) => error,
+            };
+            shared.shown.begin_recovery();
+            let is_damaged = matches!(error, Error::Damaged(_));
+            if is_damaged {
+                std::mem::replace(&mut self.readers, Readers::open(&shared.db_path)).withdraw();
+                (self.admission, self.may_answer, self.scrub) = (None, false, None);
+            }
+            if let Some(it) = closing.filter(|it| is_damaged && !it.outline.is_empty()) {
+                let shown = (it.outline.advance_since(&FleetState::default()), it.setbacks);
+                // Without the file it is remembered until the process ends.
+                let _ = DISCARDED.write(dir, &shown);
+                *self.inner.discarded.lock() = Some(shown);
+            }
+            if is_damaged {
+                // It holds nothing that an upstream lacks.
+                tracing::warn!(
+                    "this follower's files were damaged, so it copies them again: {error}"
+                );
+                error = set_aside::discard_live_files(dir).map_or_else(Error::from, |()| error);
+            } else {
+                tracing::error!("storage failed, so this follower falls behind: {error}");
+            }
+            condition.send_modify(|it| {
+                (it.may_answer, it.failure) = (self.may_answer, Some(error.to_string()));
+            });
+            if shared.is_stopping() {
+                return Err(error);
+            }
+            thread::sleep(RETRY);
+        }
+    }
+
+    fn open(&mut self) -> Result<(), Error> {
+        let Inner { dir, shared, settings, follower, changes, condition, .. } = &**self.inner;
+        dir.check_in_place()?;
+        full::reclaim(dir, shared);
+        let mut replica = Replica::open(dir, &shared.options.log)?;
+        if condition.borrow().failure.is_some() {
+            replica.probe()?;
+        }
+        if replica.outline.is_empty() {
+            ANSWERED.remove(dir)?;
+            replica.setbacks = self.inner.discarded.lock().as_ref().map_or(0, |it| it.1);
+        } else {
+            self.forget_discarded()?;
+        }
+        let is_trusted = settings.trusts_disk && ANSWERED.is_in(dir);
+        self.may_answer = !replica.outline.is_empty()
+            && self.mark.is_reached_by(replica.count()).unwrap_or(is_trusted);
+        if self.may_answer {
+            self.mark.set(replica.count());
+            if !ANSWERED.is_in(dir) {
+                // Version 0.6.0 made none. Without it, the follower only waits after a boot.
+                let _ = ANSWERED.write(dir, &());
+            }
+        }
+        self.is_narrowed = NARROWED.is_in(dir);
+        replica.db.guard_second_names()?;
+        replica.db.set_hidden(!self.may_answer)?;
+        replica.db.admit_readers()?;
+        if self.admission.is_none() {
+            self.admission = Some(replica.db.keep_admission()?);
+        }
+        replica.db.report_to(shared.feed.clone());
+        match self.may_answer {
+            true => shared.shown.resume(&replica.outline),
+            false => shared.shown.set(&replica.outline),
+        }
+        self.begin_epoch(&replica)?;
+        let place = replica.take_place(dir)?;
+        let setbacks = self.inner.replica.lock().insert(replica).setbacks;
+        self.inner.follower_opened(self.may_answer, place);
+        *self.inner.hub.fresh_at.lock() = follower.lock().fresh_at();
+        changes.send_replace(());
+        condition.send_modify(|it| {
+            let number = it.readers.as_ref().map_or(0, |it| it.0 + 1);
+            it.readers = Some((number, self.readers.renewed()));
+            (it.may_answer, it.failure, it.setbacks) = (self.may_answer, None, setbacks);
+        });
+        Ok(())
+    }
+
+    fn forget_discarded(&self) -> Result<(), Error> {
+        *self.inner.discarded.lock() = None;
+        Ok(DISCARDED.remove(&self.inner.dir)?)
+    }
+
+    fn begin_epoch(&self, replica: &Replica) -> Result<(), Error> {
+        self.inner.shared.schema_edition.fetch_add(1, std::sync::atomic::Ordering::SeqCst);
+        self.inner.shared.advance(|committed| committed.clone_from(&replica.outline));
+        let schema = Schema::new(meshrow_schema::Catalog::clone(replica.db.catalog()));
+        self.inner.hub.begin_epoch(replica.changes, schema, replica.scope.clone()).map(drop)
+    }
+
+    /// Ends at a stop, or gives `true` once only the page journal has bytes of a withheld table.
+    fn work(&mut self) -> Result<bool, Error> {
+        let inner = self.inner;
+        // What has come is shown before a stop, so that the next start can go on from its end.
+        let is_due = || inner.follower.lock().next_due().is_some_and(|at| at <= now());
+        while !inner.shared.is_stopping() || is_due() {
+            if self.is_narrowed && inner.with_replica(|replica| self.forget_withheld(replica))? {
+                return Ok(true);
+            }
+            let (has_room, is_awaited) = inner.with_replica(|replica| {
+                let has_room = self.room.keep(replica, (&inner.dir, &inner.shared))?;
+                let mut bytes = Some(0);
+                let fits = |item: &Item| {
+                    let is_first = bytes == Some(0);
+                    bytes = bytes.zip(item.bytes()).map(|(sum, more)| sum + more);
+                    is_first || bytes.is_some_and(|it| it <= MAX_BATCH_BYTES)
+                };
+                let due = has_room.then(|| inner.follower.lock().take_due(now(), fits)).flatten();
+                due.map(|due| self.show(replica, due)).transpose()?;
+                self.do_chores(replica)?;
+                Ok((has_room, replica.db.is_awaited()))
+            })?;
+            if !has_room {
+                if inner.shared.is_stopping() {
+                    break;
+                }
+                thread::sleep(if is_awaited { TEND_EVERY } else { LOOK_EVERY });
+                continue;
+            }
+            let chore = if is_awaited { Instant::now() + TEND_EVERY } else { self.beat_at };
+            let mut follower = inner.follower.lock();
+            let due = follower.next_due().map(|at| Duration::from_micros(at.saturating_sub(now())));
+            let until = due.map_or(chore, |wait| chore.min(Instant::now() + wait));
+            if due != Some(Duration::ZERO) && !inner.shared.is_stopping() {
+                inner.wake.wait_until(&mut follower, until);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Says whether the log and the WAL are rid of withheld tables. A held read can put that off.
+    fn forget_withheld(&mut self, replica: &mut Replica) -> Result<bool, Error> {
+        if Instant::now() < self.beat_at || !replica.db.cut_wal()? {
+            return Ok(false);
+        }
+        self.trim.take().map(JoinHandle::join);
+        replica.forget_the_past()
+    }
+
+    fn show(&mut self, replica: &mut Replica, due: Due<Item>) -> Result<(), Error> {
+        let (mut batches, mut rooms) = (Vec::new(), Vec::new());
+        for Item(content) in due.items {
+            match content {
+                Content::Batches(more, room) => _ = (batches.extend(more), rooms.push(room)),
+                Content::Spilled(spilled) => batches.extend(spilled.read()?),
+                Content::Draft(draft) => self.show_draft(replica, *draft)?,
+            }
+        }
+        if !batches.is_empty() {
+            self.show_batches(replica, batches)?;
+        }
+        let mut follower = self.inner.follower.lock();
+        if follower.on_shown(due.fresh_at) {
+            self.inner.changes.send_replace(());
+        }
+        let (may_answer, fresh_at) = (follower.may_answer(), follower.fresh_at());
+        drop(follower);
+        *self.inner.hub.fresh_at.lock() = fresh_at;
+        if may_answer && !self.may_answer {
+            replica.begin_life()?;
+            ANSWERED.write(&self.inner.dir, &())?;
+            self.may_answer = true;
+            self.mark.set(replica.count());
+            replica.db.set_hidden(false)?;
+            self.inner.condition.send_modify(|it| it.may_answer = true);
+        }
+        Ok(())
+    }
+
+    fn show_batches(&mut self, replica: &mut Replica, batches: Vec<Batch>) -> Result<(), Error> {
+        let Inner { shared, hub, .. } = &**self.inner;
+        let advances: Result<Vec<_>, _> = batches.iter().map(Batch::advance).collect();
+        let (advances, before) =
+            (advances.map_err(|it| Error::Storage(it.to_string()))?, replica.changes);
+        let rows = replica.prepare(&batches, &advances)?;
+        if self.may_answer {
+            self.mark.set(replica.count());
+        }
+        shared.shown.advance(&advances);
+        if let Some(rows) = rows {
+            replica.db.commit()?;
+            shared.stats.lock().rows_applied += rows;
+        }
+        let mut written = Vec::new();
+        shared.advance(|committed| {
+            for advance in &advances {
+                written.extend(committed.new_writes(advance));
+                committed.advance(advance);
+            }
+        });
+        (self.inner.on_writes)(&written);
+        hub.change(|ring| {
+            for (to, mut batch) in (before + 1..).zip(batches) {
+                batch.to = to;
+                ring.push(batch);
+            }
+        });
+        Ok(())
+    }
+
+    fn show_draft(
+        &mut self,
+        replica: &mut Replica,
+        (mut draft, outline, goes_back): (Draft, FleetState, bool),
+    ) -> Result<(), Error> {
+        assert_eq!(
+            draft.base.0,
+            (replica.count().0, replica.changes),
+            "a copy waits for its draft"
+        );
+        if goes_back {
+            tracing::warn!("this follower goes back: its upstream lacks writes that it has shown");
+            replica.setbacks += 1;
+        }
+        if draft.blank.is_some() {
+            NARROWED.write(&self.inner.dir, &())?;
+            self.is_narrowed = true;
+        }
+        let swap = || replica.replace(&mut draft.db, outline.clone(), draft.scope.clone());
+        self.inner.shared.shown.replace(&outline, swap)?;
+        if self.may_answer {
+            self.mark.set(replica.count());
+        }
+        self.forget_discarded()?;
+        if refused::is_any() {
+            DOUBTED.remove(&self.inner.dir)?;
+            refused::set(BTreeSet::new());
+            replica.db.set_hidden(!self.may_answer)?;
+        }
+        if goes_back {
+            let setbacks = (replica.setbacks, Some(Instant::now()));
+            self.inner.condition.send_modify(|it| (it.setbacks, it.went_back_at) = setbacks);
+        }
+        self.inner.shared.stats.lock().snapshots_installed += 1;
+        self.begin_epoch(replica)?;
+        // A follower that has yet to answer also moves the rows from the WAL now, while no sync is urgent.
+        if draft.blank.is_some() || !self.may_answer {
+            drop(draft);
+            self.trim.take().map(JoinHandle::join);
+            replica.forget_the_past()?;
+        }
+        Ok(())
+    }
+
+    fn do_chores(&mut self, replica: &mut Replica) -> Result<(), Error> {
+        if replica.db.is_awaited() {
+            replica.db.tend()?;
+        }
+        if Instant::now() < self.beat_at {
+            return Ok(());
+        }
+        let Inner { dir, shared, hub, .. } = &**self.inner;
+        self.beat_at = Instant::now() + BEAT;
+        let fresh_at = *hub.fresh_at.lock();
+        hub.change(|ring| ring.beat(fresh_at));
+        dir.check_in_place()?;
+        self.mark.tend(dir);
+        replica.save_if_due()?;
+        if replica.db.wal_held_for().is_some() {
+            replica.db.look_at_held_read()?;
+        }
+        if is_over(&mut self.trim)? {
+            self.trim = replica.trim_later()?.map(|work| spawn("trim", work)).transpose()?;
+        }
+        let db_bytes = shared.db_path.metadata()?.len();
+        let rest = SCRUB_REST.0.mul_f64(db_bytes as f64 / f64::from(1 << 30)).max(SCRUB_REST.1);
+        if is_over(&mut self.scrub)?
+            && (self.alarm.wait(Duration::ZERO) || self.scrubbed_at.elapsed() >= rest)
+        {
+            self.scrubbed_at = Instant::now();
+            let pages = replica.db.still(&dir.scratch());
+            let check = move || match pages.and_then(|it| it.finish()?.verify(|| true)) {
+                Err(damage @ meshrow_store::Error::Damaged(_)) => Err(damage.into()),
+                _ => Ok(()),
+            };
+            self.scrub = Some(spawn("scrub", check)?);
+        }
+        let mut stats = shared.stats.lock();
+        (stats.db_bytes, stats.log_bytes) = (db_bytes, replica.log_bytes());
+        stats.uncomputable = replica.db.uncomputable().to_vec();
+        Ok(())
+    }
+}
+
+fn spawn(
+    name: &str,
+    work: impl FnOnce() -> Result<(), Error> + Send + 'static,
+) -> std::io::Result<JoinHandle<Result<(), Error>>> {
+    thread::Builder::new().name(name.into()).spawn(work)
+}
+
+/// Fails if it has failed.
+fn is_over(chore: &mut Chore) -> Result<bool, Error> {
+    if let Some(done) = chore.take_if(|it| it.is_finished()) {
+        done.join().unwrap_or_else(|_| Err(Error::Storage("a chore met a bug".into())))?;
+    }
+    Ok(chore.is_none())
+}

@@ -1,0 +1,54 @@
+//! Followers whose disks are short of room.
+
+use serde_json::json;
+
+use super::{Site, fill};
+use crate::confined::SmallDisk;
+use crate::harness::{eventually, numbers};
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_held_read_stops_it_before_its_disk_is_full_and_it_goes_on_once_that_ends() {
+    let (site, disk) = (Site::up(1, 0), SmallDisk::of(200));
+    let member = site.at("n0");
+    let node = disk.start(&[&format!("--follow={}", member.url)]);
+    let reader = disk.hold_read();
+    let rewrite = format!("{} REPLACE INTO items SELECT i, randomblob(10000) FROM n", numbers(200));
+    let mut token = String::new();
+    eventually("it says why it waits", || {
+        let health = node.http.get("/v1/health").body;
+        assert!(!health.contains("storage failed"), "{health}");
+        token = member.write(&rewrite).token();
+        health.contains("held open")
+    });
+    drop(reader);
+    node.http.rows_after(&token, "SELECT 1");
+    node.http.await_health();
+}
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn a_schema_change_that_does_not_fit_ends_no_live_query() {
+    let (site, disk) = (Site::up(1, 0), SmallDisk::of(200));
+    let member = site.at("n0");
+    fill(&member, 50_000);
+    let node = disk.start(&[&format!("--follow={}", member.url)]);
+    let (_, mut events) = crate::live::open(
+        &node.http,
+        "/v1/subscriptions?boundaries=true",
+        Some("SELECT count(*) FROM items"),
+    );
+    disk.leave(30);
+    member.migrate("CREATE INDEX by_value ON items (value)").ok();
+    let (mut was_failing, mut tries) = (false, 0);
+    eventually("it has tried twice", || {
+        assert_eq!(node.http.rows("SELECT count(value || '') FROM items"), json!([[50_000]]));
+        let is_failing = node.http.status()["reason"].to_string().contains("storage failed");
+        tries += u32::from(std::mem::replace(&mut was_failing, is_failing) && !is_failing);
+        tries == 2
+    });
+    disk.clear();
+    member.write("DELETE FROM items WHERE id = 1").ok();
+    let next = events.find(|it| it.get("change").or(it.get("error")).is_some()).unwrap();
+    assert!(next.get("change").is_some(), "{next}");
+}

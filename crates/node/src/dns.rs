@@ -22,6 +22,8 @@ use crate::{Caller, Node, ReadOptions, listen};
 const RETRY: Duration = Duration::from_millis(100);
 /// After a zone that was too large, it waits this many times as long as it took to find that.
 const REST: u32 = 10;
+/// But no longer than this, since the zone may have shrunk.
+const LONGEST_REST: Duration = Duration::from_secs(5);
 /// How much of the memory budget the records may take. Small requests are served until the node has 65%.
 const ZONE_PERCENT: usize = 40;
 /// A connection that has not finished an exchange for this long is closed.
@@ -113,7 +115,7 @@ async fn keep_current(node: &Node) {
         if let Err(error) = follow(node).await {
             // A zone that stood has just made room, so the next try may fit.
             let is_hopeless = error.code == Code::TooLarge && node.dns().0.read().is_err();
-            let rest = is_hopeless.then(|| REST * began.elapsed());
+            let rest = is_hopeless.then(|| LONGEST_REST.min(REST * began.elapsed()));
             let why = Some(error).filter(|it| it.code != Code::NotReady).map(|it| it.error);
             node.dns().replace(Err(why));
             sleep(RETRY + rest.unwrap_or_default()).await;

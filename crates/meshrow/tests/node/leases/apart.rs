@@ -74,10 +74,10 @@ fn slow_queries_in_every_slot_keep_no_lease_from_ending() {
     let fleet = TestFleet::up_with(1, 1, &["--memory-mb", "256"]);
     let node = fleet.n(0);
     node.migrate(INSTANCES).ok();
-    // A search of so many rows is too slow for a client's thread.
-    let large = Agent::start(&node, "large", 60);
-    let rows = format!("INSERT INTO instances SELECT i, '', '{}' FROM n", large.id);
-    node.write(&format!("{} {rows}", numbers(50_000))).ok();
+    // A read of so many is too slow for a client's thread.
+    thread::scope(|scope| {
+        (0..16).for_each(|_| _ = scope.spawn(|| (0..300).for_each(|_| _ = grant(&node, 60))));
+    });
     thread::scope(|scope| {
         let endless = format!("{} SELECT count(*) FROM n", numbers(1 << 60));
         let is_running = |it: &&serde_json::Value| it["kind"] == "query";
@@ -96,7 +96,6 @@ fn slow_queries_in_every_slot_keep_no_lease_from_ending() {
         let sql = format!("SELECT 1 FROM meshrow_leases WHERE id = '{id}'");
         await_rows(std::slice::from_ref(&node), &sql, &[]);
         assert_eq!((running().len(), warnings(&node)), (8, "[]".into()));
-        drop(large);
         fleet.kill("n0").unwrap();
     });
 }
@@ -106,7 +105,7 @@ fn a_slow_write_inserts_no_row_under_a_lease_that_has_ended_meanwhile() {
     let fleet = fleet_with(1, 1, INSTANCES);
     let node = fleet.n(0);
     let mut refusals = 0;
-    for rows in [1, 3, 9, 27].map(|it| it * 1_000_000) {
+    for rows in [6, 12].map(|it| it * 1_000_000) {
         let id = grant(&node, 60);
         let slow = json!([
             format!("INSERT INTO instances VALUES ('late', '', '{id}')"),
@@ -114,16 +113,13 @@ fn a_slow_write_inserts_no_row_under_a_lease_that_has_ended_meanwhile() {
         ]);
         let reply = thread::scope(|scope| {
             let write = scope.spawn(|| node.post("/v1/transactions", &slow));
-            thread::sleep(std::time::Duration::from_micros(rows / 20));
+            thread::sleep(std::time::Duration::from_millis(500));
             end(&node, &id).ok();
             write.join().unwrap()
         });
         assert_eq!(node.rows(STORED), names(&[]), "{}", reply.body);
         renew(&node, &id).refused(410, "lease_gone", "has ended");
         refusals += u32::from(reply.status == 409);
-        if refusals == 2 {
-            break;
-        }
     }
     assert!(refusals > 0, "no write was slow enough");
     insert(&node, "next", &grant(&node, 60)).ok();
@@ -136,7 +132,7 @@ fn rows_with_long_keys_expire_from_a_linearizable_table() {
     let fleet = fleet_with(1, 1, tokens);
     let node = fleet.n(0);
     for part in 0..4 {
-        let rows = format!("printf('{part} %04000d', i), datetime('now', '+1 hour') FROM n");
+        let rows = format!("'{part}' || hex(randomblob(2000)), datetime('now', '+1 hour') FROM n");
         node.write(&format!("{} INSERT INTO tokens SELECT {rows}", numbers(100))).ok();
     }
     fleet.skew("n0", 7_200_000).unwrap();

@@ -69,7 +69,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | How do voters agree? | [Decrees](decrees.md) |
 | How does a claim get one winner? | [Linearizable tables](linearizable.md), [Terms and decrees](terms-and-decrees.md), [Frame bounds](frame-bounds.md), [One write path](one-write-path.md), [Footprints](footprints.md), [One judge of keys](one-judge-of-keys.md), [Unique keys](unique-keys.md) |
 | How does a machine read without being a member? | [Followers](followers.md) |
-| How do members come and go? | [Admission](admission.md), [Eviction](eviction.md), [Churn](churn.md) |
+| How do members come and go? | [Admission](admission.md), [Eviction](eviction.md), [Churn](churn.md), [Members that wait](members-that-wait.md) |
 | What if a disk was rolled back or cloned? | [Doubles](doubles.md), [Starting](starting.md) |
 
 ### Storage
@@ -98,7 +98,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | How do live queries work? | [Live queries](live-queries.md), [Incremental subscriptions](incremental-subscriptions.md), [Many subscriptions](many-subscriptions.md) |
 | What do thousands of tables or of strict writes cost? | [Many tables](many-tables.md), [Waiting strict writes](waiting-strict-writes.md) |
 | How do rows become files and names? | [Templates and DNS](templates-and-dns.md), [Exact files](exact-files.md), [A guard for commands](command-guard.md) |
-| How do rows go by themselves? | [Leases and expiry](leases.md) |
+| How do rows go by themselves? | [Leases and expiry](leases.md), [The node's own jobs](own-jobs.md) |
 | How do undo and dumps work? | [History](history.md), [Undo](undo.md), [Dumps](dumps.md), [Undo keeps what stands](undo-keeps-what-stands.md) |
 | How does an operator see trouble? | [Verdict](verdict.md), [Monitoring](monitoring.md), [Who lags](who-lags.md), [Bursts on 900 nodes](bursts-at-900.md), [3,000 members](three-thousand.md) |
 

@@ -98,6 +98,10 @@ impl Mark {
         self.vote = digest;
     }
 
+    pub fn vote(&self) -> Option<u64> {
+        self.vote
+    }
+
     pub(crate) fn has_vote(&self, digest: u64) -> bool {
         self.vote == Some(digest)
     }

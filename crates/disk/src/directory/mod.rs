@@ -15,8 +15,8 @@
 //!   two lines. A node makes a new key unless one of those is its own.
 //! - `vote`: The member id and its vote on the next decree in postcard; how far a boot has put its
 //!   votes in doubt, whether its last run stopped cleanly, and whether it was behind its mark;
-//!   whether its runs are proven, unproven or from a known image; then a CRC-32. Earlier releases
-//!   wrote only the id and the vote.
+//!   whether its runs are proven, unproven or from a known image; what its mark says of the vote
+//!   before and after this save; then a CRC-32. Earlier releases wrote less.
 //! - `bundles`: What a voter has accepted of linearizable writes. See `term::acceptor`.
 //! - `undecided`: For each of this node's migrations whose outcome it has yet to learn, the number
 //!   of the schema that it changes, in postcard, then a CRC-32. A file that fails that check stands

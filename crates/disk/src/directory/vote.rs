@@ -14,7 +14,11 @@ use crate::{Directory, Error};
 
 const FILE: &str = "vote";
 
-pub fn save(dir: &Directory, member: MemberId, vote: &Vote) -> Result<(), Error> {
+/// What the member's mark says of its vote before a save, and must say after it. The file has both,
+/// since the process may be killed between the save and the mark's move.
+pub type MarkMove = (Option<u64>, Option<u64>);
+
+pub fn save(dir: &Directory, member: MemberId, vote: &Vote, step: MarkMove) -> Result<(), Error> {
     // The third release reads only the first of the two.
     let trust: (u8, bool) = match vote.trust {
         DiskTrust::Proven => (0, false),
@@ -22,7 +26,14 @@ pub fn save(dir: &Directory, member: MemberId, vote: &Vote) -> Result<(), Error>
         DiskTrust::Unvouched => (1, true),
         DiskTrust::Image => (2, true),
     };
-    write_checked(&dir.path().join(FILE), &(member, vote, vote.doubt, trust))
+    write_checked(&dir.path().join(FILE), &(member, vote, vote.doubt, trust, step))
+}
+
+/// That of the member's last save, unless an earlier release made it.
+pub fn last_move(dir: &Directory, member: MemberId) -> Result<Option<MarkMove>, Error> {
+    let bytes = if_there(fs::read(dir.path().join(FILE)))?.unwrap_or_default();
+    let all = read_checked::<(MemberId, Vote, Doubt, u8, bool, MarkMove)>(&bytes);
+    Ok(all.filter(|it| it.0 == member).map(|it| it.5))
 }
 
 /// The member's last vote. A damaged one counts as lost, which is safe: a restarted voter

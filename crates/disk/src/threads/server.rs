@@ -70,13 +70,16 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
             }
             Errand::Discard(id) => staging.discard(id),
             Errand::Preview(from, txn) => previews.add(from, txn),
-            Errand::SaveVote(member, vote) => match vote::save(dir, member, &vote) {
-                Ok(()) => {
-                    shared.shown.mark.lock().note_vote(&vote);
-                    shared.emit(origin, Event::VoteSaved);
+            Errand::SaveVote(member, vote) => {
+                let step = shared.shown.mark.lock().move_for(&vote);
+                match vote::save(dir, member, &vote, step) {
+                    Ok(()) => {
+                        shared.shown.mark.lock().note_vote(&vote);
+                        shared.emit(origin, Event::VoteSaved);
+                    }
+                    Err(error) => shared.fail(origin, error),
                 }
-                Err(error) => shared.fail(origin, error),
-            },
+            }
             Errand::Stop => return shared.stats.lock().unstaged = None,
         }
     }

@@ -32,6 +32,7 @@ use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Directory;
+use crate::directory::vote::{self, MarkMove};
 
 const SHARED_MEMORY: &str = "/dev/shm";
 /// Where the custody lies, within one page.
@@ -131,6 +132,13 @@ impl MarkFile {
             *self =
                 Self { dir, member, file, is_locked, mark, custody, moved_at, ..Self::default() };
         }
+        // A vote that was saved from just this mark is later than all that the member has said.
+        if let (Some(mark), Ok(Some((before @ Some(_), after)))) =
+            (&mut self.mark, vote::last_move(dir, member))
+            && mark.vote() == before
+        {
+            mark.note_vote(after);
+        }
         (self.origin, self.names, self.whole) = (origin, None, None);
         self.is_latest = self.mark.as_ref().map_or(was_latest, |it| it.is_reached_by(fleet_state));
         self.others = others(dir, member, fleet_state);
@@ -190,6 +198,10 @@ impl MarkFile {
         }
         // This fails if the name is there, whichever member it leads to.
         names.iter().for_each(|name| _ = symlink(&path, name));
+    }
+
+    pub fn move_for(&self, vote: &Vote) -> MarkMove {
+        (self.mark.as_ref().and_then(Mark::vote), vote.for_mark())
     }
 
     /// The disk has synced this vote.
@@ -396,6 +408,33 @@ mod tests {
         // As version 0.5.0 left it.
         open(&mark_path(member), false).unwrap().set_len(BOOT_AT as u64).unwrap();
         assert!(begin(4).mark.is_some());
+        fs::remove_file(mark_path(member)).unwrap();
+    }
+
+    #[test]
+    fn a_kill_between_a_votes_save_and_the_marks_move_leaves_the_vote_vouched_for() {
+        let temp = tempfile::tempdir().unwrap();
+        let (dir, member) =
+            (Directory::lock(&temp).unwrap(), MemberId(crate::random_id().unwrap()));
+        let address = "127.0.0.1:1".parse().unwrap();
+        let info = MemberInfo { name: "a".into(), region: "".into(), address, http: "".into() };
+        let mut state = FleetState::default();
+        state.apply(&Author::new(OriginId(1)).found(5, FleetId(member.0), member, info));
+        let begin = || {
+            let mut file = MarkFile::default();
+            file.begin(&dir, member, OriginId(1), &state);
+            file
+        };
+        let mut first = begin();
+        first.advance(&state);
+        first.mark.as_mut().unwrap().note_vote(Some(2));
+        first.write();
+        drop(first);
+        // The mark's own vote, an older one, and the next.
+        for (step, vouched) in [((1, 2), 2), ((0, 1), 2), ((2, 3), 3)] {
+            vote::save(&dir, member, &Vote::default(), (Some(step.0), Some(step.1))).unwrap();
+            assert_eq!(begin().mark.unwrap().vote(), Some(vouched));
+        }
         fs::remove_file(mark_path(member)).unwrap();
     }
 

@@ -11,6 +11,9 @@ use crate::index_changes::{IndexChanges, SetAside};
 use crate::record::{self, OwnedValues, ValueList};
 use crate::{Entry, Kind, Pages, PagesMut, Result, Row, Rows, Sorting, Table, Tree, ValueRef};
 
+/// The room for a record that outlasts [`Editor::shrink`].
+const KEPT_BYTES: usize = 1 << 20;
+
 #[must_use]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -98,6 +101,13 @@ impl Editor {
     /// The memory that they take, until they are set aside.
     pub fn pending_bytes(&self) -> usize {
         self.later.bytes()
+    }
+
+    /// Gives back the memory that a large row took. Call it before the editor lies idle.
+    pub fn shrink(&mut self) {
+        for record in self.records.iter_mut().filter(|it| it.capacity() > KEPT_BYTES) {
+            *record = Vec::new();
+        }
     }
 
     /// Does `work`, during which only this editor may change the pages. A key that is near the one

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use crate::harness::{Http, StopOnDrop, TestFleet, numbers};
+use crate::harness::{Http, StopOnDrop, TestFleet, eventually, numbers};
 
 const ROWS: u64 = 3000;
 
@@ -81,4 +81,25 @@ fn peers_that_merge_a_preview_end_with_the_rows_that_passed_it() {
     });
     fleet.converge();
     assert_eq!(peer.rows("SELECT sum(value + 0) FROM items")[0][0], MANY + passed);
+}
+
+#[test]
+fn a_small_update_of_a_large_row_leaves_no_copy_of_it_in_memory() {
+    let fleet = TestFleet::up(2, 1);
+    let (node, peer) = (fleet.n(0), fleet.n(1));
+    node.migrate("ALTER TABLE items ADD n").ok();
+    node.write("INSERT INTO items VALUES (1, zeroblob(60000000), 0)").ok();
+    fleet.converge();
+    fleet.stop("n1").and_then(|_| fleet.start("n1")).unwrap();
+    let memory = || {
+        let metrics = peer.get("/metrics").body;
+        let line = metrics.lines().find_map(|it| it.strip_prefix("meshrow_memory_bytes "));
+        line.unwrap().parse::<f64>().unwrap()
+    };
+    let before = memory();
+    for writer in [&node, &peer] {
+        let token = writer.write("UPDATE items SET n = n + 1 WHERE id = 1").token();
+        peer.rows_after(&token, "SELECT 1");
+        eventually("the row's copies are freed", || memory() < before + 50e6);
+    }
 }

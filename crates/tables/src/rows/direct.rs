@@ -440,6 +440,7 @@ impl Direct {
     /// Gives what is left to do before other connections see the batch.
     pub fn end(&self) -> Result<Option<Unshown>> {
         let state = &mut *self.0.lock();
+        state.editor.shrink();
         state.end_sql()?;
         state.pager.as_ref().map_or(Ok(None), |it| it.lock().end().map_err(failure))
     }
@@ -447,6 +448,7 @@ impl Direct {
     /// Says whether that took back a change of the schema without SQLite's knowledge.
     pub fn roll_back(&self) -> Result<bool> {
         let state = &mut *self.0.lock();
+        state.editor.shrink();
         let ended =
             if state.rollback.is_in_transaction() { run(&mut state.rollback) } else { Ok(()) };
         let had_schema = state.pager.as_ref().is_some_and(|pager| {

@@ -149,6 +149,7 @@ impl Evaluator {
         let limits = traced_limits(limits);
         let ran =
             self.bench.run(&planned, (source, calculator), (&limits, request.caller()), &self.dir);
+        self.editor.shrink();
         let (local, _) = ran.ok()??;
         // A script's time is fixed. Any other must not be earlier than that of a write which goes before it.
         let is_timeless = matches!(request, Request::Script(_)) || clock::readings() == readings;

@@ -284,6 +284,7 @@ impl Tools {
         })?;
         let (versions, mut entries) = (site.versions, Lists::new(routes.tasks, changes.len()));
         editor.drain_index_changes(|change| routes.deal_entry(change, (arena, key), &mut entries));
+        editor.shrink();
         pages.flush().map_err(failure)?;
         Ok(Judged { versions, entries, declined })
     }

@@ -182,6 +182,12 @@ impl Network {
             || self.last_arrival.values().any(|at| *at > now + SECOND)
     }
 
+    /// The hosts that frames of `host` have reached, or will reach, after `time`.
+    pub fn reached_since(&self, host: Host, time: Micros) -> BTreeSet<Host> {
+        let recent = self.last_arrival.iter().filter(|(link, at)| link.0 == host && **at > time);
+        recent.map(|(link, _)| link.1).collect()
+    }
+
     pub fn cuts(&self) -> usize {
         self.cuts.len()
     }

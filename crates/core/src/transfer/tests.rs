@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 mod joiners;
 mod links;
+mod sources;
 
 use super::*;
 use crate::author::Author;
@@ -70,6 +71,8 @@ struct Net {
     sent: Vec<(usize, usize, Micros)>,
     /// For some nodes, the bytes a second of their link to other regions, and when it is free.
     narrow: BTreeMap<usize, (u64, Micros)>,
+    /// The same for the link that brings them chunks, from any region.
+    inlets: BTreeMap<usize, (u64, Micros)>,
 }
 
 impl Net {
@@ -115,6 +118,7 @@ impl Net {
             are_joining: false,
             sent: Vec::new(),
             narrow: BTreeMap::new(),
+            inlets: BTreeMap::new(),
         };
         for node in donors..regions.len() {
             let delay = net.rng.u64(..=spread);
@@ -148,6 +152,10 @@ impl Net {
                     _ => u64::from(is_chunk) * CHUNK as u64,
                 };
                 *free_at = self.now.max(*free_at) + bytes * SECOND / *rate;
+                delay += *free_at - self.now;
+            }
+            if let Some((rate, free_at)) = self.inlets.get_mut(&to).filter(|_| is_chunk) {
+                *free_at = self.now.max(*free_at) + CHUNK as u64 * SECOND / *rate;
                 delay += *free_at - self.now;
             }
             self.plan(delay, to, Happening::Message(from, message));

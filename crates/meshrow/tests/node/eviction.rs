@@ -141,6 +141,27 @@ fn a_ticket_admits_nodes_until_the_next_eviction_and_no_member_keeps_it() {
 }
 
 #[test]
+fn known_issue_that_an_old_fleets_ticket_keeps_a_node_out_of_the_fleet_restored_from_it() {
+    let fleet = TestFleet::up(3, 1);
+    member(&fleet.n(0), &["evict", "n2"]);
+    let (ticket, backup) = (member(&fleet.n(0), &["ticket"]), fleet.dir().join("monday.db"));
+    let run = |args: &[&str]| {
+        assert!(Command::new(BINARY).args(args).arg(&backup).status().unwrap().success());
+    };
+    run(&["backup", "--url", &fleet.n(0).url]);
+    fleet.kill("n0,n1,n2").unwrap();
+    let dir = fleet.node("n0").unwrap().dir;
+    fs::remove_dir_all(&dir).unwrap();
+    let secret = format!("--secret-file={}", fleet.dir().join("secret").display());
+    run(&["restore", "--new-fleet", "--name=n0", "--dir", dir.to_str().unwrap(), &secret]);
+    fleet.start("n0").unwrap();
+
+    await_refusal(&outsider(&fleet, "new", &["--ticket", &ticket]).http, "no valid ticket");
+    fleet.n(0).post("/v1/tickets", "").refused(409, "conflict", "evicted nobody");
+    outsider(&fleet, "new", &[]).http.await_health();
+}
+
+#[test]
 fn a_node_that_was_cut_off_with_the_evicted_one_drops_it_once_it_learns() {
     let fleet = TestFleet::up(6, 1);
     let is_voter = |it: &serde_json::Value| it["voter"] == true;

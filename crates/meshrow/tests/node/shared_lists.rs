@@ -339,7 +339,7 @@ fn a_retry_succeeds_once_a_stranded_replay_of_its_write_is_replayed() {
 }
 
 #[test]
-fn a_sound_copy_stays_listed_after_a_damaged_one_is_replayed_and_only_force_writes_it_too() {
+fn known_issue_that_a_sound_copy_overwrites_what_was_written_since_a_damaged_one_was_replayed() {
     let fleet = TestFleet::up(5, 1);
     let (mate, author, dir) = (fleet.n(2), fleet.n(3), fleet.node("n2").unwrap().dir);
     author.write("INSERT INTO items VALUES (7, 'a bystander')").ok();

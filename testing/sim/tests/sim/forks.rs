@@ -31,6 +31,25 @@ fn fork(world: &mut World) -> Outcome {
     Ok(())
 }
 
+/// No answer to the survey comes in time, as behind a slow link, but the voters' writes do arrive.
+#[test]
+fn known_issue_force_passes_against_voters_that_are_heard_from_and_forks_the_fleet() -> Outcome {
+    let world = &mut World::new(0, Settings::default(), [&meshrow_geo::regions()[0]; 5]);
+    world.run(6 * SECOND)?;
+    world.network.cut(FORCED.into(), MAJORITY.into(), false);
+    let request = world.force(3);
+    world.run(SECOND)?;
+    for host in MAJORITY {
+        world.commit(host, Upsert(1, host as i64))?;
+    }
+    assert!(MAJORITY.iter().all(|it| world.holders(*it as i64).contains(&3)), "they are unheard");
+    assert!(!world.outcomes.contains_key(&request.unwrap()), "the survey is over");
+    assert!(matches!(world.reply_to(request)?, Some(Ok(_))), "force is refused");
+    world.must_change_schema(0)?;
+    world.heal();
+    world.until("forked", |world| world.knows_of_a_fork(0))
+}
+
 #[test]
 fn the_sides_of_a_fork_stay_apart_until_either_retires_the_other() {
     for (kept, dropped) in [(&MAJORITY[..], &FORCED[..]), (&FORCED, &MAJORITY)] {

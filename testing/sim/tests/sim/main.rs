@@ -5,6 +5,7 @@ mod churn;
 mod claims;
 mod clocks;
 mod cloned_voters;
+mod crowds;
 mod decoders;
 mod dependencies;
 mod doubles;

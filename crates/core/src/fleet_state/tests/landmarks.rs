@@ -129,6 +129,17 @@ fn a_side_that_has_forgotten_where_they_parted_still_takes_nothing_of_the_other(
 }
 
 #[test]
+fn known_issue_that_a_member_which_has_only_missed_many_decrees_counts_as_forked() {
+    let [mut ahead] = fleet();
+    change_schema(&mut ahead, "a");
+    let away = ahead.fleet_state.clone();
+    pass_decrees(&mut ahead, LANDMARKS - 1);
+    assert!(!ahead.fleet_state.has_forked_beyond(&away));
+    pass_decrees(&mut ahead, 2);
+    assert!(ahead.fleet_state.has_forked_beyond(&away));
+}
+
+#[test]
 fn a_side_that_had_only_sealed_when_they_parted_takes_nothing_of_the_other() {
     let mut nodes = fleet::<1>();
     let mut behind = nodes[0].clone();

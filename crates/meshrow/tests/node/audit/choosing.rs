@@ -33,6 +33,40 @@ fn a_wrong_choice_can_be_taken_back() {
     assert_eq!(fleet.n(2).rows(ALL), right);
 }
 
+#[test]
+fn known_issue_that_displaced_rows_which_are_large_many_or_swapped_cannot_be_written_back() {
+    let (fleet, linearizable) = (TestFleet::up(3, 1), "WITH (consistency = 'linearizable')");
+    let node = fleet.n(0);
+    node.migrate(&format!(
+        "CREATE TABLE large (id INTEGER PRIMARY KEY, v BLOB, n INT);
+         CREATE TABLE many (id INTEGER PRIMARY KEY, v BLOB, n INT) {linearizable};
+         CREATE TABLE swapped (id INTEGER PRIMARY KEY, ip TEXT UNIQUE) {linearizable}"
+    ))
+    .ok();
+    node.write("INSERT INTO large VALUES (1, randomblob(5000000), 0)").ok();
+    for id in 0..4 {
+        node.write(&format!("INSERT INTO many VALUES ({id}, randomblob(400000), 0)")).ok();
+    }
+    node.write("INSERT INTO swapped VALUES (1, 'a'), (2, 'b')").ok();
+    fleet.converge();
+    let wrong = "UPDATE large SET n = 1; UPDATE many SET n = 1;
+        DELETE FROM swapped; INSERT INTO swapped VALUES (1, 'b'), (2, 'a')";
+    damage(&fleet, &[2], wrong);
+    let files = ["large", "many", "swapped"].map(|table| {
+        let said = String::from_utf8(run(&node, &["choose", "n0", table]).stdout).unwrap();
+        let file = said.split_whitespace().find(|it| it.ends_with(".sql")).expect(&said);
+        // Two choices in one second would share a file.
+        let own = fleet.dir().join(table);
+        std::fs::rename(file, &own).unwrap();
+        own
+    });
+    for (file, words) in files.iter().zip(["8 MiB", "1 MiB", "UNIQUE"]) {
+        let output = run(&node, &["exec", "--file", file.to_str().unwrap()]);
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && said.contains(words), "{file:?}: {said}");
+    }
+}
+
 /// A consumer may have read the wrong rows on one node, and follow the feed on any other.
 #[test]
 fn a_choice_is_a_gap_in_every_feed_that_follows_its_table() {

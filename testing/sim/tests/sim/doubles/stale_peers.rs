@@ -320,6 +320,32 @@ fn an_image_that_boots_with_the_fleet_has_the_last_writes_of_a_member_that_was_j
     }
 }
 
+/// The same, but the three voters that hold the delete boot at new addresses.
+#[test]
+#[should_panic(expected = "it shows a deleted row")]
+fn known_issue_an_image_lacks_a_retired_members_last_writes_while_their_holders_move() {
+    play(6, |world| {
+        let (image, leaver) = (world.disk(4).clone(), world.disk(5).member);
+        let cut = world.isolate(&[3]);
+        world.commit(5, Delete(1, 7))?;
+        world.run(SECOND / 10)?;
+        assert_eq!(world.holders(7), [3]);
+        world.destroy(5);
+        world.network.heal(cut);
+        world.retire(3, leaver);
+        world.just_until(|world| world.disk(3).fleet_state.is_retired(leaver))?;
+        (0..5).for_each(|host| world.reboot(host));
+        world.restore(4, image, Restore::Undetected);
+        let moved = [0, 1, 2].map(|host| world.relocate(host));
+        (3..5).for_each(|host| world.boot(host));
+        world.run(5 * SECOND)?;
+        moved.into_iter().for_each(|host| world.boot(host));
+        world.just_until(|world| world.answers(4))?;
+        assert!(!world.holders(7).contains(&4), "it shows a deleted row");
+        Ok(())
+    });
+}
+
 /// Replaces the disk of n0, a voter, and stops as soon as n1 and n2 know of its successor's admission.
 fn admit_a_successor(world: &mut World) -> Outcome<MemberId> {
     world.wipe(0);

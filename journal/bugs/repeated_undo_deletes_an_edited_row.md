@@ -8,4 +8,6 @@
 
 **Fix.** [The repeat is refused](../undo-keeps-what-stands.md), and with force it keeps and lists that row.
 
+**What remains.** The repeat also keeps the row if the edit was made to its old copy, beside the absent member's delete. That delete should have won. `a_repeat_keeps_and_lists_a_row_whose_old_copy_another_absent_member_updated_later` asserts this outcome.
+
 **Test.** `a_repeat_keeps_the_edited_rows_that_an_absent_member_had_deleted` in `crates/meshrow/tests/node/history/repeats.rs`.

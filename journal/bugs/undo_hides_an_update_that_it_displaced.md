@@ -8,4 +8,6 @@
 
 **Fix.** After an undo that deletes rows, its node asks every member again. It lists such rows, says how to restore them, and names members that do not answer.
 
+**What remains.** Only the first reply has that list. A client that lost it and asks again gets none, since `look_back` runs only after a commit that deletes rows. No test shows that.
+
 **Test.** `an_update_beside_the_undo_of_an_insert_is_kept_or_listed_at_whichever_moment_it_is_made` in `crates/history/tests/undo/staged.rs`.

@@ -12,4 +12,6 @@ The claim cannot give way in place of the write: the leader decides it without h
 
 **What remains.** A claim that gets `unknown_outcome` because its leader is lost may yet take effect, and then merges like a peer's write.
 
+**Still open.** An independent test, run by a model, then found two faults. A block that changes the schema never asks for the holds, so 7 of 97 increments were lost. And a claim takes its hold before it waits for a large write to spread, so plain writes waited 30 s. Neither has a test.
+
 **Test.** Both in `crates/meshrow/tests/node/linearizable/mixed.rs`.

@@ -8,6 +8,8 @@
 
 **Fix.** Where the translator gives no type, the column takes the one that the normaliser has traced to it. That reads all of SQLite's dialect.
 
+**Still open.** An independent test, run by a model, then found that `greatest` and `least` still compare such times as text. And `unify` gives the view's type to every branch, so a real text column beside it is compared as times or UUIDs.
+
 **Test.** `a_computed_time_has_its_type_in_a_view_that_only_sqlite_can_read` in `crates/meshrow/tests/postgres/meanings.rs`.
 
 **Times among other text.** We first left out a column such as `ifnull(at, 'never')`, so on the port noon was before `2027-01-05T06:00:00Z` there, though not over HTTP. Such a column now keeps the type of its times, through subqueries and choices too. A comparison reads as a time whatever is spelt like one, on both sides. `times_among_other_text_in_a_view_compare_as_times` shows it.

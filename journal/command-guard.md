@@ -16,7 +16,18 @@ These were weighed by reading, and only the last was built.
 
 The guard is this program under another name, so that `pkill -9 meshrow` leaves it to do its work. It finds descendants in `/proc`, but that list can miss one that forks meanwhile. So the list only says whom to kill, and the proof of an end is that `wait` finds no child.
 
-A deadline is a time on the monotonic clock and not a span, so a message that is delayed extends nothing. `meshrow lock` is a subreaper too, and kills all if the guard dies. If both get SIGKILL at once, or the command changes its user, only the fence protects.
+A deadline is a time on the monotonic clock and not a span, so a message that is delayed extends nothing. `meshrow lock` is a subreaper too, and kills all if the guard dies. If the command changes its user, only the fence protects.
+
+**When both are killed.** Hiding the guard's name was not enough: `pidof`, `killall PATH` and `start-stop-daemon --exec` go by the program's file. These were weighed by reading.
+
+| Option | Why not |
+|---|---|
+| A signal on the parent's death | It reaches the command alone, and none of its children |
+| Run the guard from a copy in memory | It costs the program's size for each lock, and hardened systems forbid it |
+| A shell beside the guard that kills its session | It misses `setsid`, and under two locks one such shell kills the other |
+| **A shell above the guard, as a subreaper** | Chosen |
+
+The guard forks, and the parent becomes the shell. So the command's environment does not pass through a shell. It costs one more process for each lock. If that shell gets SIGKILL too, only the fence protects.
 
 **The terminal.** A lock's command gets its own session. In the terminal's foreground group it would get Ctrl-C twice, and Ctrl-Z would stop it with the lock held. With SIGTTIN ignored, programs that set their own handler would still stop. The price is that `/dev/tty` cannot be opened.
 

@@ -9,6 +9,7 @@ pub struct Process {
     pub group: Option<Pid>,
     /// It has ended, and nobody has collected its status yet.
     pub is_zombie: bool,
+    pub is_guard: bool,
     parent: Option<Pid>,
 }
 
@@ -19,7 +20,8 @@ impl Process {
         let mut fields = str::from_utf8(stat.rsplit(|it| *it == b')').next()?).ok()?.split(' ');
         let is_zombie = fields.nth(1)? == "Z";
         let (parent, group) = (parse(fields.next()?), parse(fields.next()?));
-        Some(Self { id, group, is_zombie, parent })
+        let is_guard = stat.starts_with(format!("{id} ({}) ", super::guard::NAME).as_bytes());
+        Some(Self { id, group, is_zombie, is_guard, parent })
     }
 }
 

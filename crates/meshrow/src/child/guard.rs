@@ -1,7 +1,7 @@
 //! The process that stands between a subcommand and the user's command.
 //!
 //! It is a subreaper, so the command's descendants stay below it, whatever group or session they join. It kills them
-//! all at the command's deadline, even if the subcommand is stopped, and sooner if the subcommand is gone.
+//! all at the command's deadline, even if the subcommand is stopped, and a lock's at once if the subcommand is gone.
 
 use std::ffi::OsString;
 use std::os::fd::{FromRawFd, OwnedFd};
@@ -19,10 +19,13 @@ use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::backstop::Backstop;
 use super::{STOPPING, cannot_run, descendants};
 
 /// The program acts as a guard if it is run under this name. `pkill meshrow` does not match it.
 pub const NAME: &str = "command-guard";
+/// With this as its second argument, it runs below a [`Backstop`].
+pub const BACKED: &str = "backed";
 /// After this long, the user is told what is being waited for.
 const LONG: Duration = Duration::from_secs(2);
 
@@ -72,9 +75,11 @@ pub enum Order {
     Signal(i32),
 }
 
-/// What a guard writes. All but a remark are its last line.
+/// What a guard writes. All but the first two are its last line.
 #[derive(Serialize, Deserialize)]
 pub enum Report {
+    /// With the guard's process id.
+    Began(i32),
     Remark(String),
     /// With the status as `wait` gives it.
     Exited(i32),
@@ -88,31 +93,39 @@ pub fn line(message: &impl Serialize) -> Vec<u8> {
     (serde_json::to_string(message).expect("it has no map") + "\n").into()
 }
 
-/// Its one argument is the number of an open socket that leads to the subcommand.
+/// Its first argument is the number of an open socket that leads to the subcommand.
 pub fn main() -> ExitCode {
-    let run = async {
-        let number = std::env::args().nth(1).context("it needs a socket")?.parse::<u16>()?;
-        #[allow(unsafe_code)]
-        // SAFETY: `Supervised::start` left it open for this process, in which nothing else uses it.
-        let socket = unsafe { OwnedFd::from_raw_fd(number.into()) };
-        fcntl_setfd(&socket, FdFlags::CLOEXEC)?;
-        let (orders, reports) = UnixStream::from_std(socket.into())?.into_split();
-        let mut guard = Guard { orders: BufReader::new(orders).lines(), reports };
-        let outcome = guard.attend().await;
-        if !matches!(outcome, Ok(Report::Exited(_) | Report::Left)) {
-            guard.kill_all().await;
-        }
-        guard.report(outcome.unwrap_or_else(|error| Report::Failed(format!("{error:#}")))).await;
-        anyhow::Ok(())
-    };
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    match runtime.map_err(Into::into).and_then(|it| it.block_on(run)) {
+    match run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             crate::terminal::remark(format!("error: {NAME}: {error:#}"));
             ExitCode::FAILURE
         }
     }
+}
+
+fn run() -> Result<()> {
+    let number = std::env::args().nth(1).context("it needs a socket")?.parse::<u16>()?;
+    #[allow(unsafe_code)]
+    // SAFETY: `Supervised::start` left it open for this process, in which nothing else uses it.
+    let socket = unsafe { OwnedFd::from_raw_fd(number.into()) };
+    fcntl_setfd(&socket, FdFlags::CLOEXEC)?;
+    // Another namespace's numbers would name the wrong processes to kill.
+    let is_backed =
+        std::env::args().nth(2).is_some_and(|it| it == BACKED) && descendants::are_visible();
+    let backstop = is_backed.then(Backstop::fork_from).transpose()?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let (orders, reports) = UnixStream::from_std(socket.into())?.into_split();
+        let mut guard = Guard { orders: BufReader::new(orders).lines(), reports };
+        guard.report(Report::Began(process::getpid().as_raw_pid())).await;
+        let outcome = guard.attend().await;
+        if !matches!(outcome, Ok(Report::Exited(_) | Report::Left)) {
+            guard.kill_all().await;
+        }
+        backstop.into_iter().for_each(Backstop::dismiss);
+        guard.report(outcome.unwrap_or_else(|error| Report::Failed(format!("{error:#}")))).await;
+        Ok(())
+    })
 }
 
 struct Guard {
@@ -145,7 +158,9 @@ impl Guard {
         ensure!(descendants::are_visible(), "/proc is another PID namespace's: mount this one's");
         let command = Command::new(&words[0]).args(&words[1..]).spawn();
         let command = Pid::from_child(&command.with_context(|| cannot_run(&words[0]))?);
-        let (mut status, mut stop, mut tell_at) = (None, None, None);
+        // The command has inherited the mask as it was.
+        unblock_child_signal();
+        let (mut status, mut stop, mut tell_at, mut is_alone) = (None, None, None, false);
         loop {
             tokio::select! {
                 biased;
@@ -161,9 +176,15 @@ impl Guard {
                         stop.filter(|_| extent == Extent::Command).into_iter().for_each(signal_each);
                     }
                 }
-                order = self.orders.next_line() => {
+                order = self.orders.next_line(), if !is_alone => {
                     let Some(order) = order.ok().flatten() else {
-                        return Ok(if deadline.is_some() { Report::Killed } else { Report::Left });
+                        match (extent, deadline) {
+                            (Extent::Everything, _) => return Ok(Report::Killed),
+                            (Extent::Command, None) => return Ok(Report::Left),
+                            // A reload that is cut short may leave its service down.
+                            (Extent::Command, Some(_)) => is_alone = true,
+                        }
+                        continue;
                     };
                     let number = match serde_json::from_str(&order)? {
                         Order::Until(new) => {
@@ -212,6 +233,18 @@ impl Guard {
     }
 }
 
+/// A parent that waits with `signalfd` passes SIGCHLD on blocked.
+#[allow(unsafe_code)]
+fn unblock_child_signal() {
+    let mut set = std::mem::MaybeUninit::uninit();
+    // SAFETY: `sigemptyset` initialises the set, and the old mask is not asked for.
+    unsafe {
+        libc::sigemptyset(set.as_mut_ptr());
+        libc::sigaddset(set.as_mut_ptr(), libc::SIGCHLD);
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, set.as_ptr(), std::ptr::null_mut());
+    }
+}
+
 async fn at(time: Option<Instant>) {
     match time {
         Some(time) => sleep_until(time).await,
@@ -229,8 +262,14 @@ fn reap(mut note: impl FnMut(Pid, i32)) -> bool {
     }
 }
 
+/// The descendants but those below another guard, whose own subcommand passes each signal on.
+fn to_signal() -> Vec<descendants::Process> {
+    let guards = descendants::all_but(&[]).into_iter().filter(|it| it.is_guard);
+    descendants::all_but(&Vec::from_iter(guards.map(|it| it.id)))
+}
+
 fn signal_each(signal: Signal) {
-    for it in descendants::all_but(&[]) {
+    for it in to_signal() {
         let _ = process::kill_process(it.id, signal);
     }
 }
@@ -238,7 +277,7 @@ fn signal_each(signal: Signal) {
 /// Unlike [`signal_each`], it misses no process that is forked meanwhile. In a session of the guard's
 /// own, these groups hold no other process than itself.
 fn signal_groups(signal: Signal) {
-    let mut groups = Vec::from_iter(descendants::all_but(&[]).iter().filter_map(|it| it.group));
+    let mut groups = Vec::from_iter(to_signal().iter().filter_map(|it| it.group));
     groups.sort_by_key(|it| it.as_raw_nonzero());
     groups.dedup();
     for group in groups {

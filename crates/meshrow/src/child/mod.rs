@@ -1,5 +1,6 @@
 //! Other programs that a command runs for its user. Each runs below a [guard].
 
+mod backstop;
 pub mod descendants;
 pub mod guard;
 
@@ -37,7 +38,11 @@ pub static USERS_ZONE: OnceLock<OsString> = OnceLock::new();
 
 /// A command that runs. If it has a deadline and this is dropped, it is killed with all its descendants.
 pub struct Supervised {
-    guard: Child,
+    /// The guard, or its backstop. Dropping it has its status collected.
+    _child: Child,
+    /// The guard's id, once it has reported that.
+    guard: Option<Pid>,
+    has_deadline: bool,
     /// The two are one socket, which never blocks.
     orders: UnixStream,
     reports: Lines<tokio::io::BufReader<tokio::net::UnixStream>>,
@@ -60,20 +65,23 @@ impl Supervised {
             Some(zone) => command.env("TZ", zone),
             None => command.env_remove("TZ"),
         };
-        let guard = set_up(command.arg0(guard::NAME).arg(theirs.as_raw_fd().to_string())).spawn();
+        command.arg0(guard::NAME).arg(theirs.as_raw_fd().to_string());
+        let guard =
+            set_up(command.args((extent == Extent::Everything).then_some(guard::BACKED))).spawn();
         drop(theirs);
-        let guard = guard.context("cannot run /proc/self/exe, which guards the command")?;
+        let child = guard.context("cannot run /proc/self/exe, which guards the command")?;
         let mut socket = tokio::net::UnixStream::from_std(orders.try_clone()?)?;
         let job = Job { words: words.to_vec(), extent, deadline: deadline.map(Into::into) };
         socket.write_all(&line(&job)).await.context("the command's guard has died")?;
-        Ok(Self { guard, orders, reports: tokio::io::BufReader::new(socket).lines() })
+        let reports = tokio::io::BufReader::new(socket).lines();
+        Ok(Self { _child: child, guard: None, has_deadline: deadline.is_some(), orders, reports })
     }
 
     /// A guard that does not get the order keeps its old deadline, or has ended already.
     fn order(&self, order: &Order) {
         let _ = (&self.orders).write_all(&line(order));
         // A guard that somebody has stopped would kill nothing.
-        if let Some(guard) = self.guard.id().and_then(|id| Pid::from_raw(id as i32)) {
+        if let Some(guard) = self.guard {
             let _ = kill_process(guard, Signal::CONT);
         }
     }
@@ -93,11 +101,20 @@ impl Supervised {
         loop {
             let report = self.reports.next_line().await.ok().flatten();
             match serde_json::from_str(&report.context("the command's guard has died")?)? {
+                Report::Began(id) => self.guard = Pid::from_raw(id),
                 Report::Remark(words) => remark(words),
                 Report::Exited(status) => return Ok(Some(ExitStatus::from_raw(status))),
                 Report::Killed | Report::Left => return Ok(None),
                 Report::Failed(why) => bail!(why),
             }
+        }
+    }
+}
+
+impl Drop for Supervised {
+    fn drop(&mut self) {
+        if self.has_deadline {
+            let _ = (&self.orders).write_all(&line(&Order::Until(Instant::now().into())));
         }
     }
 }

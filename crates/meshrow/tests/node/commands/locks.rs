@@ -9,7 +9,7 @@ use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use serde_json::json;
 
 use super::{Desk, Running};
-use crate::harness::{TestFleet, eventually};
+use crate::harness::{BINARY, TestFleet, eventually};
 
 /// Starts a worker in the command's group, one in another group, and an orphan in another session. Each
 /// takes a while to stop. They all share a lock on the file `held`, which the kernel frees with the last.
@@ -188,4 +188,53 @@ fn a_waiter_outlasts_a_restart_of_its_node() {
     desk.await_words("log", "cannot reach");
     fleet.start("n0").unwrap();
     assert_eq!(waiter.status(), 0);
+}
+
+/// As `kill -9 $(pidof meshrow)` does. Both are stopped first, so that neither sees the other end.
+#[test]
+fn no_descendant_outlives_a_kill_of_every_process_of_this_program() {
+    let fleet = node();
+    let desk = Desk::at(&fleet.n(0));
+    let (holder, _) = hold_for_family(&desk, "job", "3600", false);
+    let guard = Pid::from_raw(desk.read("guard").trim().parse().unwrap()).unwrap();
+    for signal in [Signal::STOP, Signal::KILL] {
+        holder.signal(signal);
+        kill_process(guard, signal).unwrap();
+    }
+    eventually("the whole family is gone", || !desk.is_locked("held"));
+}
+
+#[test]
+fn a_commands_end_is_noticed_though_sigchld_was_blocked_at_the_start() {
+    let fleet = node();
+    let desk = Desk::at(&fleet.n(0));
+    let words = ["lock", "job", "--ttl=3600", "--", "sh", "-c", "exit 3"];
+    let holder = desk.command(&["env", "--block-signal=CHLD"], &words).spawn().unwrap();
+    assert_eq!(Running(holder).status(), 3);
+}
+
+/// The inner `lock` is stopped, so a signal that reaches the job meanwhile has gone round it.
+#[test]
+fn a_signal_reaches_a_job_under_two_locks_only_through_the_inner_one() {
+    let fleet = node();
+    let desk = Desk::at(&fleet.n(0));
+    desk.put(
+        "job",
+        "trap 'echo >> signals' USR1; echo > ready
+        for i in $(seq 1200); do [ -e end ] && break; sleep 0.1; done; echo > done",
+    );
+    let script = format!(
+        "trap 'echo > passed' USR1; {BINARY} lock inner --ttl=3600 -- sh job & echo $! > inner; wait; wait"
+    );
+    let (mut holder, _) = hold(&desk, "outer", "3600", &script, false);
+    ["ready", "inner"].into_iter().for_each(|name| desk.await_words(name, "\n"));
+    let inner = Pid::from_raw(desk.read("inner").trim().parse().unwrap()).unwrap();
+    kill_process(inner, Signal::STOP).unwrap();
+    holder.signal(Signal::USR1);
+    desk.await_words("passed", "\n");
+    desk.put("end", "");
+    desk.await_words("done", "\n");
+    kill_process(inner, Signal::CONT).unwrap();
+    holder.status();
+    assert_eq!(desk.read("signals"), "");
 }

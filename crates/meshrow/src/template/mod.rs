@@ -33,7 +33,7 @@ pub struct Args {
     /// Let at least this many seconds pass between two reloads
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "0")]
     min_interval: Duration,
-    /// End a command that has taken this many seconds, and count it as failed
+    /// End a command that has taken this many seconds, and count it as failed. 0 means no limit
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, default_value = "60")]
     command_timeout: Duration,
     #[command(flatten)]
@@ -71,7 +71,7 @@ pub fn run(args: Args) -> Result<()> {
         // The last run may have ended between replacing a file and its command.
         let owed = args.jobs.iter().map(|it| it.command.is_some()).collect();
         let mut files = Files { args: &args, owed, rests_until: Instant::now() };
-        let (mut results, mut trouble) = (Results::new(client), None);
+        let (mut results, mut trouble) = (Results::new(client, !args.once), None);
         loop {
             let outcome = async { files.update(&results.render(&templates).await?).await }.await;
             if args.once {
@@ -131,6 +131,7 @@ impl Files<'_> {
 }
 
 async fn execute(command: &str, limit: Duration) -> Result<()> {
+    let limit = if limit.is_zero() { Duration::MAX } else { limit };
     let status = child::shell(command, limit, Stdio::inherit).await;
     let status = status.with_context(|| format!("cannot run `{command}`"))?;
     let status = status.with_context(|| format!("`{command}` took over {limit:?}"))?;

@@ -39,7 +39,10 @@ pub fn set_up(environment: &mut Environment) {
                 }
             }
             given.push(Kwargs::from_iter(options).into());
-            filter.call(state, &given)
+            match name {
+                "sort" => textless::in_real_order(given, |given| filter.call(state, given)),
+                _ => filter.call(state, &given),
+            }
         });
     }
 }

@@ -66,15 +66,13 @@ impl Templates {
     pub fn render(&self, known: Vec<(Statement, Value)>) -> Attempt {
         *self.asked.lock() = Asked { known, ..Asked::default() };
         let render = |name: &String| self.environment.get_template(name)?.render(());
-        let note = |name| render(name).map(|text| (text, textless::take_has_read_one()));
+        let note = |name| render(name).map(|text| (text, textless::take_read_columns()));
         let texts: Result<Vec<_>, Error> = self.names.iter().map(note).collect();
         let used = std::mem::take(&mut self.asked.lock().used);
         let is_lacking = self.asked.lock().is_lacking;
-        let check = |(name, (text, has_read_one)): (&String, (String, bool))| {
-            if has_read_one {
-                textless::check(&text, || render(&masked(name)))
-                    .with_context(|| format!("in {name}"))?;
-            }
+        let check = |(name, (text, columns)): (&String, (String, Vec<Value>))| {
+            textless::check(&text, columns, || render(&masked(name)))
+                .with_context(|| format!("in {name}"))?;
             Ok(text)
         };
         let texts = match texts {
@@ -139,13 +137,8 @@ fn cell(value: &Value) -> Result<Cell, Error> {
 
 /// A result as a template sees it: a list of rows with named columns.
 pub fn rows(columns: Vec<String>, rows: Vec<(u64, Vec<Cell>)>) -> anyhow::Result<Value> {
-    // In a subquery, SQLite tells such columns apart by a number.
-    let is_repeat = |(at, name): (usize, &String)| {
-        let numbered = name.rsplit_once(':').filter(|it| it.1.parse::<u32>().is_ok());
-        let name = numbered.map_or(&**name, |it| it.0);
-        columns[..at].iter().any(|it| it.eq_ignore_ascii_case(name)).then(|| name.to_owned())
-    };
-    if let Some(name) = columns.iter().enumerate().find_map(is_repeat) {
+    let twice = columns.iter().enumerate().find(|(at, name)| columns[..*at].contains(name));
+    if let Some((_, name)) = twice {
         return Err(anyhow!("two columns are called {name}: rename one with AS"));
     }
     let columns: Arc<[Value]> = columns.into_iter().map(Value::from).collect();
@@ -182,7 +175,7 @@ impl Object for Row {
         self.columns
             .iter()
             .position(|it| it.as_str() == Some(key))
-            .map(|at| textless::masked(&self.cells[at]))
+            .map(|at| textless::masked(&self.columns[at], &self.cells[at]))
     }
 
     fn enumerate(self: &Arc<Self>) -> Enumerator {

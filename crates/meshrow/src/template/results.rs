@@ -2,13 +2,17 @@
 //!
 //! A subscription's changes do not say where a row belongs in its query's order. So they serve only
 //! as a signal, and each rendering begins a new subscription, whose first step has every result.
+//!
+//! Names and values come only from the query as it is written, since SQLite changes both in a subquery. What else must
+//! be known comes from a [companion](Results::companion) beside it.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use meshrow_client::api::Code;
-use meshrow_client::{Client, Error, QueryOptions, Statement, Subscription, Update, Value as Cell};
+use meshrow_client::{Client, Error, Statement, Subscription, Update, Value as Cell};
 use meshrow_schema::lexer::tokenize;
 use minijinja::Value;
 
@@ -19,15 +23,21 @@ use crate::terminal::remark;
 const MOST_QUERIES: usize = 64;
 /// A rendering is given up once its parameters have changed under it this often, and for this long.
 const MOST_OUTDATED: (u32, Duration) = (16, Duration::from_secs(3));
-/// The name of the column that [`numbered`] adds.
-const PLACE: &str = "meshrow_place";
 /// A failure that took this long was a silence, which a slow query causes too.
 const SILENCE: Duration = Duration::from_secs(14);
+
+/// A result's columns and rows.
+type Whole = (Vec<String>, Vec<(u64, Vec<Cell>)>);
 
 pub struct Results {
     client: Client,
     queries: Vec<Statement>,
-    subscription: Option<Subscription>,
+    /// Whether anybody will wait for a change.
+    follows: bool,
+    /// The queries that have given text with U+FFFD, and how many columns each has.
+    doubted: Vec<(Statement, usize)>,
+    /// One, unless the queries and their companions are too many for a stream.
+    subscriptions: Vec<Subscription>,
     /// The last results. Freeing them takes a while, so that waits until the files are written.
     spent: Vec<(Statement, Value)>,
     /// Covers the last results, so that another node behind the same address gives no older ones.
@@ -35,8 +45,9 @@ pub struct Results {
 }
 
 impl Results {
-    pub fn new(client: Client) -> Self {
-        Self { client, queries: Vec::new(), subscription: None, spent: Vec::new(), token: None }
+    pub fn new(client: Client, follows: bool) -> Self {
+        let (queries, doubted, subscriptions, spent) = Default::default();
+        Self { client, queries, follows, doubted, subscriptions, spent, token: None }
     }
 
     /// Each template's text, as of now. A query's parameters may come from another's rows, so it can
@@ -47,8 +58,14 @@ impl Results {
             let known = match self.fetch().await {
                 Ok(known) => known,
                 Err(error) if is_outage(&error) => return Err(error),
-                Err(error) => match (std::mem::take(&mut self.queries), newest) {
-                    (_, Some(it)) => return Err(error).context(format!("cannot run {:?}", it.sql)),
+                Err(error) => match (
+                    std::mem::take(&mut self.queries),
+                    std::mem::take(&mut self.doubted),
+                    newest,
+                ) {
+                    (.., Some(it)) => {
+                        return Err(error).context(format!("cannot run {:?}", it.sql));
+                    }
                     // The templates may no longer reach the query that has begun to fail.
                     _ => {
                         newest = None;
@@ -84,11 +101,83 @@ impl Results {
     }
 
     async fn fetch(&mut self) -> Result<Vec<(Statement, Value)>> {
-        self.subscription = None;
-        if self.queries.is_empty() {
-            return Ok(Vec::new());
+        loop {
+            self.subscriptions.clear();
+            self.doubted.retain(|it| self.queries.contains(&it.0));
+            let companions = Vec::from_iter(self.queries.iter().map(|it| self.companion(it)));
+            let mut all = self.queries.clone();
+            all.extend(companions.iter().flatten().cloned());
+            // A second stream has only companions. It begins first, so that it tells of what changes in between.
+            let (mut results, mut subscriptions) = (Vec::new(), Vec::new());
+            for statements in all.chunks(MOST_QUERIES).rev() {
+                let (subscription, first) = self.subscribe(statements.to_vec()).await?;
+                subscriptions.push(subscription);
+                results.splice(..0, first);
+            }
+            let mut beside = results.split_off(self.queries.len()).into_iter();
+            let (mut known, mut is_complete) = (Vec::new(), true);
+            for ((query, companion), (columns, mut rows)) in
+                self.queries.iter().zip(companions).zip(results)
+            {
+                let beside = companion.and_then(|_| beside.next());
+                let cells = rows.iter_mut().flat_map(|row| &mut row.1);
+                let doubted = Vec::from_iter(
+                    cells.filter(|it| it.as_str().is_some_and(|it| it.contains('\u{fffd}'))),
+                );
+                if !doubted.is_empty() && self.doubted_columns(query) == Some(columns.len()) {
+                    let (_, beside) = beside.context("only a SELECT can give text with U+FFFD")?;
+                    mark_broken_text(
+                        doubted,
+                        beside.iter().flat_map(|row| row.1.iter().skip(1 + columns.len())),
+                    );
+                } else if !doubted.is_empty() {
+                    self.doubted.retain(|it| it.0 != *query);
+                    self.doubted.push((query.clone(), columns.len()));
+                    is_complete = false;
+                }
+                known.push((query.clone(), render::rows(columns, rows)?));
+            }
+            if is_complete {
+                self.subscriptions = subscriptions;
+                return Ok(known);
+            }
         }
-        let subscription = self.client.subscribe_all(self.queries.iter().map(numbered).collect());
+    }
+
+    fn doubted_columns(&self, query: &Statement) -> Option<usize> {
+        self.doubted.iter().find(|it| it.0 == *query).map(|it| it.1)
+    }
+
+    /// The query with each row's place, since a subscription tells only of cells that change. If it is doubted, the
+    /// bytes of each column's text follow, since a subscription shows those that are not UTF-8 as U+FFFD.
+    fn companion(&self, query: &Statement) -> Option<Statement> {
+        let tokens = tokenize(&query.sql);
+        tokens.first().filter(|it| it.is_any(&["SELECT", "WITH", "VALUES"]))?;
+        let inner = &query.sql[..tokens.iter().rfind(|it| !it.is(";"))?.end()];
+        let mut companion = query.clone();
+        companion.sql = match self.doubted_columns(query) {
+            Some(count) => {
+                let names = Vec::from_iter((0..count).map(|at| format!("c{at}")));
+                let bytes = names
+                    .iter()
+                    .map(|it| format!(", iif(typeof({it}) = 'text', CAST({it} AS BLOB), NULL)"));
+                let (bytes, names) = (String::from_iter(bytes), names.join(", "));
+                format!(
+                    "WITH [its rows] ({names}) AS ({inner}) SELECT row_number() OVER (), *{bytes} FROM [its rows]"
+                )
+            }
+            None if self.follows => format!("SELECT row_number() OVER (), * FROM ({inner})"),
+            None => return None,
+        };
+        Some(companion)
+    }
+
+    /// Begins a stream, and gives the columns and rows of each statement.
+    async fn subscribe(
+        &mut self,
+        statements: Vec<Statement>,
+    ) -> Result<(Subscription, Vec<Whole>)> {
+        let subscription = self.client.subscribe_all(statements);
         let mut subscription = self.token.iter().fold(subscription, Subscription::after);
         let began = Instant::now();
         let mut updates = subscription.next_all().await;
@@ -99,17 +188,10 @@ impl Results {
             remark(format!("trying again: {error}"));
             updates = subscription.next_all().await;
         }
-        let updates = updates.inspect_err(|error| self.doubt_token(error))?;
-        let mut known = Vec::new();
-        for (query, update) in self.queries.clone().into_iter().zip(updates) {
+        let mut results = Vec::new();
+        for update in updates.inspect_err(|error| self.doubt_token(error))? {
             match update {
-                Update::Reset { mut columns, mut rows } => {
-                    columns.pop_if(|it| it == PLACE);
-                    rows.iter_mut().for_each(|row| row.1.truncate(columns.len()));
-                    let cells = rows.iter_mut().flat_map(|row| &mut row.1);
-                    self.mark_broken_text(&query, cells, subscription.token()).await?;
-                    known.push((query, render::rows(columns, rows)?))
-                }
+                Update::Reset { columns, rows } => results.push((columns, rows)),
                 Update::Interrupted(error) => {
                     self.doubt_token(&error);
                     return Err(error.into());
@@ -118,43 +200,7 @@ impl Results {
             }
         }
         self.token = subscription.token().map(str::to_owned);
-        self.subscription = Some(subscription);
-        Ok(known)
-    }
-
-    /// A subscription shows text that is not UTF-8 with U+FFFD, and only a query tells that from the
-    /// character itself. Such a cell gets its real bytes here.
-    async fn mark_broken_text(
-        &self,
-        query: &Statement,
-        cells: impl Iterator<Item = &mut Cell>,
-        after: Option<&str>,
-    ) -> Result<()> {
-        let is_doubted = |cell: &Cell| cell.as_str().is_some_and(|it| it.contains('\u{fffd}'));
-        let doubted = Vec::from_iter(cells.filter(|it| is_doubted(it)));
-        if doubted.is_empty() {
-            return Ok(());
-        }
-        let (after, timeout) = (after.map(Into::into), Some(Duration::from_secs(60)));
-        let options = QueryOptions { after, timeout, ..QueryOptions::default() };
-        let mut rows = self.client.query_with(query.clone(), &options).await?;
-        let (mut sound, mut broken) = (HashSet::new(), HashMap::new());
-        while let Some(row) = rows.next().await? {
-            broken
-                .extend(rows.text_bytes().map(|(at, bytes)| (row[at].to_string(), bytes.to_vec())));
-            sound.extend(row.iter().filter(|it| is_doubted(it)).map(Cell::to_string));
-        }
-        for cell in doubted {
-            let text = cell.to_string();
-            ensure!(
-                sound.contains(&text),
-                "a text with U+FFFD has changed while it was being read"
-            );
-            if let Some(bytes) = broken.get(&text) {
-                *cell = Cell::Blob(bytes.clone());
-            }
-        }
-        Ok(())
+        Ok((subscription, results))
     }
 
     /// What the token covers may be lost for good, and then no node would ever answer.
@@ -168,24 +214,35 @@ impl Results {
     /// Resolves once a result may have changed, which includes losing sight of it.
     pub async fn changed(&mut self) {
         self.spent.clear();
-        match &mut self.subscription {
-            Some(subscription) => drop(subscription.next_all().await),
-            None => std::future::pending().await,
+        match &mut self.subscriptions[..] {
+            [] => std::future::pending().await,
+            [only] => drop(only.next_all().await),
+            [first, second, ..] => tokio::select! {
+                _ = first.next_all() => {}
+                _ = second.next_all() => {}
+            },
         }
     }
 }
 
-/// The query with each row's place as its last column, since a subscription tells only of cells that change.
-fn numbered(query: &Statement) -> Statement {
-    let tokens = tokenize(&query.sql);
-    let is_select = tokens.first().is_some_and(|it| it.is_any(&["SELECT", "WITH"]));
-    let last = tokens.iter().rfind(|it| !it.is(";")).filter(|_| is_select);
-    let mut numbered = query.clone();
-    if let Some(last) = last {
-        let inner = &query.sql[..last.end()];
-        numbered.sql = format!("SELECT *, row_number() OVER () AS {PLACE} FROM ({inner})");
+/// Gives each of the `doubted` cells that is not UTF-8 its real bytes, which are among the `texts`.
+fn mark_broken_text<'a>(doubted: Vec<&mut Cell>, texts: impl Iterator<Item = &'a Cell>) {
+    let (mut sound, mut broken) = (HashSet::new(), HashMap::new());
+    for text in texts {
+        let Cell::Blob(bytes) = text else { continue };
+        match String::from_utf8_lossy(bytes) {
+            Cow::Borrowed(text) => drop(sound.insert(text)),
+            Cow::Owned(text) => drop(broken.insert(text, bytes)),
+        }
     }
-    numbered
+    for cell in doubted {
+        let text = cell.as_str().unwrap_or_default();
+        // With `random()` or the time in it, a text differs between the two queries. Any broken one may be it.
+        let unmatched = broken.values().next().filter(|_| !sound.contains(text));
+        if let Some(bytes) = broken.get(text).or(unmatched) {
+            *cell = Cell::Blob(bytes.to_vec());
+        }
+    }
 }
 
 /// Whether the error has nothing to do with any one query.

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::{XattrFlags, getxattr, setxattr};
+use rustix::process::Signal;
 
 use super::Desk;
 use crate::harness::{StopOnDrop, TestFleet, eventually};
@@ -217,4 +218,105 @@ fn a_node_that_is_frozen_before_a_rendering_is_reported_and_a_slow_answer_is_sti
     desk.await_words("log", "nothing came");
     fleet.resume("n0").unwrap();
     assert_eq!((template.status(), &*desk.read("out")), (0, "0"));
+}
+
+#[test]
+fn a_template_gets_exactly_its_querys_names_and_values() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    node.migrate("CREATE TABLE r (id INTEGER PRIMARY KEY, Port INTEGER, share REAL)").ok();
+    node.write("INSERT INTO r VALUES (1, 80, 0.5)").ok();
+    for (query, text) in [
+        ("SELECT port, 1 AS [true], 2 AS port FROM r", r#"[{"Port":80,"true":1,"port":2}]"#),
+        (
+            "SELECT share FROM r UNION ALL SELECT 9007199254740993",
+            r#"[{"share":0.5},{"share":9007199254740993}]"#,
+        ),
+    ] {
+        desk.put("in", format!("{{{{ sql('{query}') }}}}"));
+        desk.run(&["template", "--once", "in:once.json"]).unwrap();
+        assert_eq!(desk.read("once.json"), text);
+        let _template = desk.start(&["template", "in:followed.json"]);
+        desk.await_words("followed.json", text);
+    }
+}
+
+#[test]
+fn the_last_of_the_most_queries_follows_its_order_and_has_its_bytes_checked() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    node.write("INSERT INTO items VALUES (1, 'a'), (2, 'b')").ok();
+    let others = "{% for it in range(63) %}{% set _ = sql('SELECT ?', it) %}{% endfor %}";
+    let last = |what| format!("{others}{{{{ sql('SELECT {what}') | join(attribute='v') }}}}");
+    desk.put("in", last("CAST(unhex(9999) AS TEXT) AS v"));
+    assert!(desk.run(&["template", "--once", "in:out"]).unwrap_err().contains("UTF-8"));
+    desk.put("in", last("id AS v FROM items ORDER BY value"));
+    let _template = desk.start(&["template", "in:out"]);
+    desk.await_words("out", "12");
+    node.write("UPDATE items SET value = 'c' WHERE id = 1").ok();
+    desk.await_words("out", "21");
+}
+
+#[test]
+fn a_real_replacement_character_is_printed_though_its_text_is_never_the_same_twice() {
+    let fleet = TestFleet::up(1, 1);
+    let desk = Desk::at(&fleet.n(0));
+    let text = render(&desk, "out", "char(65533) || random()", "{{ it.v }}").unwrap();
+    assert!(text.starts_with('\u{fffd}'), "{text}");
+    let error = render(&desk, "out", "CAST(x'ff' AS TEXT) || random()", "{{ it.v }}").unwrap_err();
+    assert!(error.contains("UTF-8"), "{error}");
+}
+
+#[test]
+fn a_reload_outlasts_its_template_until_its_limit_and_a_limit_of_zero_is_none() {
+    let fleet = TestFleet::up(1, 1);
+    let desk = Desk::at(&fleet.n(0));
+    desk.put("in", "text");
+    desk.put("reload", "exec 9> held; flock 9; echo $1 > ready; for i in $(seq 1200); do [ -e $1 ] && break; sleep 0.1; done; echo $1 > done");
+    let stop_during = |limit, name| {
+        let mut template = desk.start(&["template", limit, &format!("in:out:sh reload {name}")]);
+        desk.await_words("ready", name);
+        template.signal(Signal::TERM);
+        template.status();
+    };
+    stop_during("--command-timeout=5", "endless");
+    eventually("it is killed at its limit", || !desk.is_locked("held"));
+    for (limit, name) in [("--command-timeout=600", "slow"), ("--command-timeout=0", "free")] {
+        stop_during(limit, name);
+        desk.put(name, "");
+        desk.await_words("done", name);
+    }
+}
+
+#[test]
+fn a_null_is_not_printed_beside_a_comparison_after_a_sort_or_as_a_number() {
+    let fleet = TestFleet::up(1, 1);
+    let desk = Desk::at(&fleet.n(0));
+    let row = "NULL AS weight, NULL";
+    for body in [
+        "{{ 'a:' ~ it.v }}{% if it.weight > 0 %} check{% endif %}",
+        "{{ 'a:' ~ it.v }}\n{{ it.weight | int > 0 }}",
+        "{{ it.v | int }}",
+        "{{ it.v | float }}",
+        "{{ [80, it.v] | sort | join(',') }}",
+        "{% for r in [{'v': 1}, it] | sort(attribute='v') %}{{ loop.index ~ r.v }}\n{% endfor %}",
+    ] {
+        let error = render(&desk, "out", row, body).expect_err(body);
+        assert!(error.contains("NULL"), "{body}: {error}");
+    }
+    for (body, text) in [
+        ("a{% if it.weight > 0 %}{{ ' weight ' ~ it.weight }}{% endif %}{{ it.v or '' }}", "a"),
+        ("{{ 'up' if it.weight | int > 0 else 'down' }}", "down"),
+        ("{{ (it.v or 0) | int }} {{ '7' | int }} {{ 2 | float }}", "0 7 2.0"),
+        ("{{ [80, it.v] | sort | select | join(',') }}", "80"),
+    ] {
+        assert_eq!(render(&desk, "out", row, body).expect(body), text);
+    }
+}
+
+#[test]
+fn known_issue_a_null_is_printed_if_its_line_also_depends_on_comparing_it() {
+    let fleet = TestFleet::up(1, 1);
+    let body = "{{ 'a:' ~ it.v }}{% if it.v > 0 %} check{% endif %}";
+    assert_eq!(render(&Desk::at(&fleet.n(0)), "out", "NULL", body).unwrap(), "a:None");
 }

@@ -56,7 +56,10 @@ pub struct Cells<'t> {
 
 impl<'t> Cells<'t> {
     pub fn holds_any_text(&self) -> bool {
-        self.column.declared_type.is_empty() || self.affinity == Affinity::Text && !self.is_held
+        // A type that is not known here may be an enum's, or another name for text.
+        !self.is_held
+            && (self.affinity == Affinity::Text
+                || matches!(self.kind, None | Some(Type::Name | Type::Text)))
     }
 
     pub fn new(table: &Table, column: &'t Column, converts: bool) -> Self {

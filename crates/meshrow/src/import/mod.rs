@@ -242,8 +242,11 @@ async fn rows_with_unique_values(
         let Some(target) = live.table(name).filter(|_| has_unique) else { continue };
         let sql =
             format!("SELECT {} FROM {}", source::list(&trial::stored_columns(target)), quote(name));
-        let rows = client.query_with(sql.as_str(), &QueryOptions::linearizable()).await?;
-        present.insert(name.clone(), rows.collect().await?);
+        let mut rows = client.query_with(sql.as_str(), &QueryOptions::linearizable()).await?;
+        let own: &mut Present = present.entry(name.clone()).or_default();
+        while let Some(row) = rows.next().await? {
+            own.push((row, rows.text_bytes().map(|(at, bytes)| (at, bytes.to_vec())).collect()));
+        }
     }
     Ok(present)
 }

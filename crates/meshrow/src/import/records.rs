@@ -115,7 +115,8 @@ pub fn stage(text: String, filling: Filling, database: &Path) -> Result<Notation
             Notation::Json
         }
         _ => {
-            let has_backslash = text.contains('\\');
+            // The marker with which COPY may end its rows does not count.
+            let has_backslash = text.trim_end().trim_end_matches("\n\\.").contains('\\');
             let csv = Csv::new(text, |it| filling.table.column(it).is_some());
             stage_csv(&conn, filling, csv, has_backslash)?;
             Notation::Csv

@@ -23,8 +23,9 @@ pub struct Trial<'t> {
     whole: Option<(Connection, String)>,
 }
 
-/// The rows that the fleet's table has, in its [stored columns](stored_columns).
-pub type Present = Vec<Vec<Value>>;
+/// The rows that the fleet's table has, in its [stored columns](stored_columns). Beside each are the places and the
+/// real bytes of its texts that are not UTF-8.
+pub type Present = Vec<(Vec<Value>, Vec<(usize, Vec<u8>)>)>;
 
 pub fn stored_columns(target: &meshrow_schema::Table) -> Vec<String> {
     target.columns.iter().filter(|it| it.generated.is_none()).map(|it| it.name.clone()).collect()
@@ -91,8 +92,9 @@ impl<'t> Trial<'t> {
                 .chain(&unique)
                 .try_for_each(|it| conn.execute_batch(it))?;
             let fill = insert_into(&target.name, &stored_columns(target));
-            for row in present {
-                let values = row.iter().map(|it| as_sqlite(it.as_ref()));
+            for (row, texts) in present {
+                let mut values = Vec::from_iter(row.iter().map(|it| as_sqlite(it.as_ref())));
+                texts.iter().for_each(|(at, bytes)| values[*at] = ValueRef::Text(bytes));
                 conn.prepare_cached(&fill)?.execute(params_from_iter(values))?;
             }
             let tail =

@@ -104,3 +104,52 @@ fn an_empty_field_between_tabs_is_not_guessed_to_be_null() {
     desk.put("t.tsv", "k\tv\tn\n1\t\t\n");
     assert_eq!(import(&[]).unwrap(), json!([[null]]));
 }
+
+#[test]
+fn unique_texts_that_are_not_utf_8_are_tried_with_their_real_bytes() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    node.migrate(&format!("CREATE TABLE t (k INT PRIMARY KEY, u TEXT UNIQUE) {LINEARIZABLE}")).ok();
+    claim(&node, "INSERT INTO t VALUES (1, CAST(x'ff' AS TEXT)), (2, CAST(x'fe' AS TEXT))");
+    desk.run(&["backup", "own.db"]).unwrap();
+    desk.run(&["import", "own.db", "--replace"]).unwrap();
+    claim(&node, "UPDATE t SET k = 3 WHERE k = 2");
+    let error = desk.run(&["import", "own.db", "--replace"]).unwrap_err();
+    assert!(error.contains("nothing was imported") && error.contains("UNIQUE"), "{error}");
+}
+
+#[test]
+fn an_empty_field_is_not_guessed_in_a_column_of_another_text_type_or_before_an_end_marker() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    for (kind, end) in [("mood", ""), ("name", ""), ("STRING", ""), ("TEXT", "\\.\n")] {
+        node.migrate(&format!("CREATE TABLE t_{kind} (k INT PRIMARY KEY, v {kind}, n INT)")).ok();
+        desk.put("t.tsv", format!("k\tv\tn\n1\t\t5\n{end}"));
+        let error =
+            desk.run(&["import", "t.tsv", "--table", &format!("t_{kind}")]).expect_err(kind);
+        assert!(error.contains("empty field"), "{error}");
+    }
+}
+
+#[test]
+fn known_issue_a_backup_is_refused_for_a_wide_row_with_a_check_or_a_value_just_below_the_limit() {
+    let (source, target) = (TestFleet::up(1, 1), TestFleet::up(1, 1));
+    let (node, desk) = (source.n(0), Desk::at(&source.n(0)));
+    let checked = "a TEXT NOT NULL CHECK (length(a) > 2), b TEXT NOT NULL CHECK (length(b) > 2)";
+    for (name, columns) in [("checked", checked), ("near", "a TEXT, b TEXT")] {
+        node.migrate(&format!(
+            "CREATE TABLE {name} (id INTEGER PRIMARY KEY, {columns}) {LINEARIZABLE}"
+        ))
+        .ok();
+    }
+    claim(&node, "INSERT INTO checked VALUES (1, hex(randomblob(300000)), 'abc')");
+    claim(&node, "UPDATE checked SET b = hex(randomblob(300000))");
+    claim(&node, "INSERT INTO near VALUES (1, hex(randomblob(524050)), NULL)");
+    desk.run(&["backup", "own.db"]).unwrap();
+    for table in ["checked", "near"] {
+        let error = desk
+            .run(&["import", "own.db", "--table", table, "--url", &target.n(0).url])
+            .unwrap_err();
+        assert!(error.contains("nothing was imported"), "{error}");
+    }
+}

@@ -113,6 +113,21 @@ async fn postgres_clients_see_and_cancel_sessions_and_streams() {
         let error = ops.query(&format!("SELECT pg_cancel_backend(pid) {cancel}"), &[]).await;
         assert_eq!(error.unwrap_err().code().unwrap().code(), "0A000");
     }
+    // These would count the rows, and cancel nothing.
+    let each = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid < 0";
+    for count in [
+        format!("SELECT count(*) FROM ({each}) it"),
+        format!("WITH it AS ({each}) SELECT count(*) FROM it"),
+    ] {
+        assert_eq!(ops.query(&count, &[]).await.unwrap_err().code().unwrap().code(), "0A000");
+    }
+    for allowed in [
+        format!("{each} ORDER BY query_start"),
+        each.replace("pg_cancel_backend(pid)", "count(pg_cancel_backend(pid))"),
+        each.replace("pg_stat_activity", "(SELECT pid FROM pg_stat_activity) it"),
+    ] {
+        ops.query(&allowed, &[]).await.expect(&allowed);
+    }
     let none = "(SELECT pid FROM pg_stat_activity WHERE pid < 0 ORDER BY query_start LIMIT 1)";
     for cancel in [
         none.to_owned(),

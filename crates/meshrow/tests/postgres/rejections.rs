@@ -258,6 +258,40 @@ fn known_issue_that_a_failing_condition_which_postgresql_moves_into_a_union_is_a
 }
 
 #[test]
+fn known_issue_that_greatest_compares_a_views_times_among_text_as_text() {
+    let (_cluster, mut client) = start();
+    for sql in [
+        "CREATE TABLE beats (host text PRIMARY KEY, at timestamptz)",
+        "INSERT INTO beats VALUES ('live', '2027-01-05T12:00Z')",
+        "SET meshrow.dialect = sqlite",
+        "CREATE VIEW seen AS SELECT ifnull(at, 'never') AS at FROM beats",
+        "RESET meshrow.dialect",
+    ] {
+        client.simple(sql).unwrap();
+    }
+    const EARLY: &str =
+        "SELECT count(*) FROM seen WHERE greatest(at, '2027-01-05T06:00Z') < '2027-01-05T08:00Z'";
+    check(&mut client, &[(EARLY, "1")]);
+}
+
+#[test]
+fn known_issue_that_a_unique_bytea_column_takes_text_beside_the_same_bytes() {
+    let (_cluster, mut client) = start();
+    for sql in [
+        "CREATE TABLE keys (owner text PRIMARY KEY, hash bytea UNIQUE)
+         WITH (consistency = 'linearizable')",
+        "INSERT INTO keys VALUES ('ann', 'abc')",
+        "SET meshrow.dialect = sqlite",
+        "INSERT INTO keys VALUES ('bob', 'abc')",
+        "RESET meshrow.dialect",
+    ] {
+        client.simple(sql).unwrap();
+    }
+    check(&mut client, &[("SELECT hash FROM keys WHERE owner = 'ann'", r"\\x616263")]);
+    check(&mut client, &[("SELECT hash FROM keys WHERE owner = 'bob'", r"\\x616263")]);
+}
+
+#[test]
 fn bad_arithmetic_on_a_subquerys_constant_column_fails_though_no_row_needs_it() {
     check(&mut start().1, CONSTANT_COLUMNS);
 }

@@ -151,7 +151,7 @@ fn merged_at_a_heal(seed: u64) -> Outcome<u64> {
             (0..4).for_each(|_| world.write(away[0], vec![Upsert(1, 1), Pad(8000)], Mode::Local));
         } else if round == HEALED {
             world.network.heal(cut);
-            away.iter().for_each(|host| world.network.narrow_uplink(*host, 500_000));
+            away.iter().for_each(|host| world.network.narrow_uplink(*host, 1_000_000));
         } else if round > HEALED + 5 && round % 6 == 0 {
             away[1..].iter().for_each(|host| world.write(*host, vec![Upsert(1, 2)], Mode::Local));
         }

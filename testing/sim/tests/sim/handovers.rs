@@ -244,6 +244,63 @@ fn voters_that_all_boot_decide_on_their_saved_claims_before_they_answer() {
     });
 }
 
+/// A fleet in its first term, with no closing checks. Gives the leader and the others too.
+fn fleet_in_term(size: usize) -> Outcome<(World, Host, Vec<Host>)> {
+    let mut world = World::new(0, without_trust(), vec![&meshrow_geo::regions()[0]; size]);
+    world.run(6 * SECOND)?;
+    let (first, others) = in_term(&mut world)?;
+    Ok((world, first, others))
+}
+
+#[test]
+#[should_panic(expected = "it lacks its claim")]
+fn known_issue_a_restart_ends_a_booted_nodes_wait_for_saved_claims() {
+    let (mut world, first, others) = fleet_in_term(3).unwrap();
+    let image = world.disk(first).clone();
+    lose_leader_after_a_claim(&mut world, first, &others).unwrap();
+    let shown = world.last_claim_on(first);
+    world.restore(first, image, Restore::Undetected);
+    world.loses = Some(is_of_a_term);
+    world.boot(first);
+    world.run(8 * SECOND).unwrap();
+    assert!(!world.answers(first), "it does not wait");
+    world.kill(first);
+    // The simulator's own check may see the fault first.
+    let started = world.start(first);
+    assert!(world.answers(first), "{started:?}");
+    assert_eq!(world.last_claim_on(first), shown, "it lacks its claim");
+}
+
+#[test]
+fn known_issue_a_node_counts_as_fresh_while_it_lacks_a_claim_that_all_have_saved() -> Outcome {
+    let (mut world, first, others) = fleet_in_term(3)?;
+    lose_leader_after_a_claim(&mut world, first, &others)?;
+    world.kill(others[0]);
+    world.boot(others[0]);
+    world.run(20 * SECOND)?;
+    assert_ne!(world.last_claim_on(others[1]), world.last_claim_on(first), "it has the claim");
+    assert!(world.staleness(others[1]).is_some_and(|it| it < 5 * SECOND), "it counts as stale");
+    Ok(())
+}
+
+#[test]
+fn known_issue_a_failed_claim_keeps_two_voters_that_boot_waiting_for_a_dead_one() -> Outcome {
+    for is_claim_tried in [false, true] {
+        let (mut world, first, others) = fleet_in_term(5)?;
+        world.kill(others[0]);
+        world.run(2 * SECOND)?;
+        others[1..3].iter().for_each(|it| world.reboot(*it));
+        if is_claim_tried {
+            world.claim(first, true);
+        }
+        world.run(5 * SECOND)?;
+        others[1..3].iter().for_each(|it| world.boot(*it));
+        world.run(30 * SECOND)?;
+        assert!(others[1..3].iter().all(|it| world.answers(*it) != is_claim_tried));
+    }
+    Ok(())
+}
+
 #[test]
 fn processes_that_restart_beside_a_dead_voter_resume_claims() {
     play(5, |world| {

@@ -236,7 +236,9 @@ impl<T> Follower<T> {
         }
         let is_idle = self.queue.is_empty() && !self.is_showing;
         self.attempt.number += 1;
-        if self.is_due_to_look(now) && self.looks_left == 0 {
+        // With a delay it has let its queue run empty for the rival that it has chosen.
+        let has_chosen = self.is_returning && self.delay > 0;
+        if self.is_due_to_look(now) && self.looks_left == 0 && !has_chosen {
             self.looks_left = self.upstreams - 1;
             self.attempt.upstream = (self.attempt.upstream + 1) % self.upstreams;
         }
@@ -245,7 +247,8 @@ impl<T> Follower<T> {
         self.terms.since = self.place.map(|it| it.1).or(self.lost_place);
         match self.place {
             Some((upstream, place))
-                if upstream == self.attempt.upstream || !is_idle && self.delay > 0 =>
+                if upstream == self.attempt.upstream
+                    || !is_idle && self.delay > 0 && !has_chosen =>
             {
                 (self.attempt.upstream, self.clocks) = (upstream, Clocks::since(now));
                 if std::mem::take(&mut self.looks_left) > 0 {
@@ -265,21 +268,35 @@ impl<T> Follower<T> {
     fn is_due_to_look(&mut self, now: Micros) -> bool {
         now >= *self.look_at.get_or_insert(now + STALE)
             && self.upstreams > 1
-            && self.fresh_at.1.is_none_or(|at| at + STALE <= now)
+            && self.has_stale_news(now)
             && (self.delay == 0 || self.queue.is_empty())
     }
 
-    /// How long a stream is to run before each round of asking the upstreams that are listed earlier.
-    /// With a delay it never returns, since a comparison would wait for all that is queued.
+    fn has_stale_news(&self, now: Micros) -> bool {
+        self.fresh_at.1.is_none_or(|at| at + STALE <= now)
+    }
+
+    /// The upstreams to ask while a stream runs: those that are listed earlier. With a delay a comparison
+    /// waits for all that is queued, so it then asks only while its own is stale, and asks all others.
+    pub fn rivals(&self, now: Micros) -> Vec<usize> {
+        let own = self.attempt.upstream;
+        let is_rival = |it: &usize| match self.delay {
+            0 => *it < own,
+            _ => *it != own && self.has_stale_news(now),
+        };
+        (0..self.upstreams).filter(is_rival).collect()
+    }
+
+    /// How long a stream is to run before each round of asking its [rivals](Self::rivals).
     pub fn stay(&mut self, now: Micros) -> Option<Micros> {
         if now >= self.returned.0 + STAY.1 {
             self.returned.1 = STAY.0;
         }
         let stay = self.returned.1;
-        (self.attempt.upstream > 0 && self.delay == 0).then(|| self.rng.u64(stay..2 * stay))
+        (self.attempt.upstream > 0 || self.delay > 0).then(|| self.rng.u64(stay..2 * stay))
     }
 
-    /// An earlier upstream has answered. Says whether the stream is to be dropped, with no ending.
+    /// A rival has answered. Says whether the stream is to be dropped, with no ending.
     ///
     /// A follower that has none of its own, or that turns to a member, cannot close a cycle.
     pub fn on_fitness(

@@ -236,7 +236,7 @@ impl Link {
     }
 }
 
-/// Resolves once the follower has decided to return to an upstream that is listed earlier.
+/// Resolves once the follower has decided to leave its stream for a rival upstream.
 async fn await_return(node: &Node, follower: &Follower, attempt: Attempt) {
     let probe = async |upstream: usize| {
         let client = follower.clients.lock()[upstream].clone();
@@ -247,7 +247,7 @@ async fn await_return(node: &Node, follower: &Follower, attempt: Attempt) {
     };
     while let Some(stay) = follower.following.with(|it| it.stay(now())) {
         tokio::time::sleep(Duration::from_micros(stay)).await;
-        for upstream in 0..attempt.upstream {
+        for upstream in follower.following.with(|it| it.rivals(now())) {
             let Some(fitness) = probe(upstream).await else { continue };
             let (answer, is_followed) = ((upstream, fitness), node.is_followed());
             if follower.following.with(|it| it.on_fitness((attempt, now()), answer, is_followed)) {

@@ -126,15 +126,16 @@ impl World {
         matches!(link, Link::Streaming(..)).then(|| host.upstreams[attempt.upstream])
     }
 
-    /// Now and then it asks an earlier upstream, far more often than a real one.
+    /// Now and then it asks a rival upstream, far more often than a real one.
     fn returns(&mut self, index: usize, attempt: Attempt) -> bool {
         let (host, members) = (&mut self.hosts[index], self.members.len());
         let now = host.source.clock(self.now);
         if host.follower.stay(now).is_none() || self.rng.u8(..40) > 0 {
             return false;
         }
+        let Some(rival) = self.rng.choice(host.follower.rivals(now)) else { return false };
         let mut earlier = attempt;
-        earlier.upstream = self.rng.usize(..attempt.upstream);
+        earlier.upstream = rival;
         let node = host.upstreams[earlier.upstream];
         let (source, is_member) = (self.source(node), node < members);
         let is_fed = is_member || self.streams_from(node - members).is_some();

@@ -175,14 +175,38 @@ fn it_leaves_a_stream_whose_backlog_lets_no_beat_through() {
 
 /// A member that is cut off still writes reports, each of which waits in the queue for the whole delay.
 #[test]
-fn known_issue_with_a_delay_it_never_leaves_a_stale_upstream_that_sends_batches() {
+fn with_a_delay_it_leaves_a_stale_upstream_that_sends_batches_once_another_is_fresh() {
     let mut follower = Follower::new(2, 12 * SECOND, false, 0);
     follower.on_opened(0, true);
     follower.go_on_from((0, Place::default()));
     let Step::Stream(attempt, _) = follower.step(0) else { panic!("it must stream") };
-    for now in (1..300).map(|it| it * SECOND) {
+    assert!(follower.stay(0).is_some());
+    for now in (0..=20).map(|it| it * SECOND) {
         follower.on_batches(attempt, now, now, ());
-        follower.take_due(now, |()| true).map(|due| follower.on_shown(due.fresh_at));
         assert!(follower.on_beat(attempt, now, follow::Beat { sent_at: now, stale: Some(now) }));
+        assert_eq!(follower.rivals(now).is_empty(), now < 10 * SECOND);
+    }
+    let fresh = (1, Fitness { is_member: true, stale: Some(0) });
+    assert!(follower.on_fitness((attempt, 20 * SECOND), fresh, false));
+    assert_eq!(follower.step(20 * SECOND), Step::Wait(None));
+    follower.take_due(32 * SECOND, |()| true).unwrap();
+    assert!(follower.on_shown(None));
+    assert!(matches!(follower.step(32 * SECOND), Step::Compare(it, _) if it.upstream == 1));
+}
+
+/// A follower that shows that write cannot leave the cut, since every fresh upstream then lacks it.
+#[test]
+fn known_issue_a_holder_that_is_cut_off_with_others_writes_though_no_client_does() {
+    use meshrow_core::lease::{Holder, LeaseId, Outlook};
+
+    let id = LeaseId { holder: meshrow_core::ids::MemberId(1), nonce: 1 };
+    let mut holder = Holder::new(id.holder, 0);
+    holder.grant(0, id, 60);
+    holder.replaced(holder.fears());
+    for has_voters in [true, false] {
+        let (has_voice, is_alone, region) = (true, false, (2, 2));
+        holder.observe(&Outlook { now: 0, has_voice, has_voters, is_alone, region, duty: None });
+        holder.renew(id);
+        assert_eq!(holder.wants_presence(true).is_some(), !has_voters);
     }
 }

@@ -8,4 +8,4 @@
 
 **Fix.** A guard signals nothing below another guard. It still kills all. A wrapper of another kind that passes signals on, such as `timeout`, still doubles them.
 
-**Test.** `commands::locks::a_signal_reaches_a_job_under_two_locks_…`.
+**Test.** `commands::locks::a_signal_reaches_a_job_under_two_locks_…`, and `known_issue_a_job_gets_a_signal_again_…` for other wrappers.

@@ -234,7 +234,26 @@ fn a_signal_reaches_a_job_under_two_locks_only_through_the_inner_one() {
     desk.await_words("passed", "\n");
     desk.put("end", "");
     desk.await_words("done", "\n");
+    let signals = desk.read("signals");
     kill_process(inner, Signal::CONT).unwrap();
     holder.status();
-    assert_eq!(desk.read("signals"), "");
+    assert_eq!(signals, "");
+}
+
+/// The wrapper is stopped at first, so that the two signals cannot merge into one.
+#[test]
+fn known_issue_a_job_gets_a_signal_again_from_a_wrapper_that_passes_it_on() {
+    let fleet = node();
+    let desk = Desk::at(&fleet.n(0));
+    desk.put("job", "trap 'echo >> signals' HUP; all=$(seq 1200); echo $PPID > ready; for i in $all; do sleep 0.1; done");
+    let (holder, _) = hold(&desk, "job", "3600", "exec timeout 200 sh job", false);
+    desk.await_words("ready", "\n");
+    let wrapper = Pid::from_raw(desk.read("ready").trim().parse().unwrap()).unwrap();
+    kill_process(wrapper, Signal::STOP).unwrap();
+    let stat = format!("/proc/{wrapper}/stat");
+    eventually("it is stopped", || std::fs::read_to_string(&stat).unwrap().contains(") T "));
+    holder.signal(Signal::HUP);
+    desk.await_words("signals", "\n");
+    kill_process(wrapper, Signal::CONT).unwrap();
+    desk.await_words("signals", "\n\n");
 }

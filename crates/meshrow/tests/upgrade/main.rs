@@ -11,6 +11,7 @@ mod halted;
 #[allow(dead_code)]
 #[path = "../node/harness.rs"]
 mod harness;
+mod keys;
 mod leases;
 mod load;
 mod midway;

@@ -64,6 +64,27 @@ fn no_key_runs_again_whichever_kinds_its_table_has_had_since() {
     }
 }
 
+/// If it did, a retry could run on the node at the same time.
+#[test]
+fn the_leader_runs_no_claim_that_has_become_a_plain_write_on_its_way() {
+    let fleet = fleet(1);
+    let node = fleet.n(0);
+    with_accounts(&node);
+    replace_accounts(&node, LINEARIZABLE);
+    node.migrate("CREATE TABLE plain (id INT PRIMARY KEY, balance INT)").ok();
+    node.write("INSERT INTO plain VALUES (1, 0)").ok();
+    // Such a key waits for its time once its way has been chosen.
+    let key = key_ahead_by(900);
+    std::thread::scope(|scope| {
+        scope.spawn(|| decided(&node, &key, DEPOSIT));
+        // On a busy machine the two may come in any order, and what follows holds for each.
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        node.migrate("DROP TABLE accounts; ALTER TABLE plain RENAME TO accounts").ok();
+    });
+    let was_plain = decided(&node, &key, DEPOSIT).status == 200;
+    assert_eq!(node.rows("SELECT balance FROM accounts"), json!([[u8::from(was_plain)]]));
+}
+
 #[test]
 fn a_key_that_has_taken_one_way_is_refused_on_the_other_two() {
     let fleet = fleet(1);

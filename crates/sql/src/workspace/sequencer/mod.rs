@@ -30,7 +30,7 @@ use crate::sql::forwarded::{Json, Outcome, Sender};
 use crate::sql::members::without_own_view;
 use crate::sql::runner::Runner;
 use crate::{
-    Caller, Decision, Error, Forwarded, Limits, Local, MAX_FORWARDED_BYTES, Result, refused,
+    Caller, Decision, Error, Forwarded, Limits, Local, MAX_FORWARDED_BYTES, Result, Route, refused,
 };
 
 /// How long one transaction may work, and how long that may take on a busy machine.
@@ -252,9 +252,11 @@ impl Sequencer {
         {
             return Ok((earlier, 0));
         }
+        // A node of 0.6.0 forwards some plain writes too.
+        let needs_claim = key.is_some() && self.seen().has_format_7();
         let caller = self.caller(&forwarded.sender);
         let request = forwarded.into_request(caller.clone(), &schema).map_err(Error::Client);
-        let (outcome, row_count) = match request.and_then(|it| self.attempt(&it)) {
+        let (outcome, row_count) = match request.and_then(|it| self.attempt(&it, needs_claim)) {
             Ok(local) => {
                 *bytes += size_of_changes(&local);
                 let Local { results, rows, row_count, .. } = local;
@@ -285,7 +287,7 @@ impl Sequencer {
     }
 
     /// Keeps all that the request does, or after an error nothing.
-    fn attempt(&mut self, request: &crate::Request) -> Result<Local> {
+    fn attempt(&mut self, request: &crate::Request, needs_claim: bool) -> Result<Local> {
         let it = self.workspace.as_mut().expect("it has been renewed");
         it.own("SAVEPOINT client")?;
         it.capture.start(self.limits, it.dir.clone(), None);
@@ -296,6 +298,10 @@ impl Sequencer {
         let captured = it.capture.finish();
         let local = results.and_then(|results| Ok(Local { results, ..captured? }));
         let local = local.and_then(|local| refuse_leased_rows(it, &local).map(|()| local));
+        let local = local.and_then(|local| match needs_claim {
+            true => refuse_former_claim(it, request, &local).map(|()| local),
+            false => Ok(local),
+        });
         let local = local.and_then(|local| check_size(&local).map(|()| local));
         if it.conn.is_autocommit() {
             // An interrupt or `OR ROLLBACK` has taken the whole bundle with it.
@@ -396,6 +402,27 @@ fn refuse_leased_rows(workspace: &Workspace, local: &Local) -> Result<()> {
         return Err(Error::client(Code::Forbidden, error));
     }
     Ok(())
+}
+
+/// A table may have been replaced while the statements were on their way. If they are a plain write now, their node
+/// runs a retry itself, under the same key. A script runs only on the schema that it was sent for.
+fn refuse_former_claim(
+    workspace: &Workspace,
+    request: &crate::Request,
+    local: &Local,
+) -> Result<()> {
+    // That spares nearly every claim a second compilation.
+    let is_claim = |it: &Effect| workspace.layout(it.table).is_some_and(|it| it.is_linearizable);
+    if matches!(request, crate::Request::Script(_))
+        || local.row_count == 0
+        || rows::decode(&local.rows)?.iter().any(is_claim)
+        || request.route(&workspace.tables).map_err(Error::Client)? == Route::Leader
+    {
+        return Ok(());
+    }
+    let error =
+        "nothing was written: a schema change has just made this a plain write. Send it again";
+    Err(Error::client(Code::NotReady, error))
 }
 
 fn size_of_changes(local: &Local) -> usize {

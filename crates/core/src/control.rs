@@ -76,7 +76,7 @@ pub enum Control {
     Reservation,
     /// An operator has chosen one side's rows of this table, so members may have replaced theirs with no
     /// transaction. It ends the change feeds that follow that table. Since format 7.
-    Chosen(crate::rows::TableId),
+    Chosen(crate::ids::TableId),
 }
 
 impl Control {

@@ -7,6 +7,9 @@ use std::str::FromStr;
 pub use meshrow_address::Address;
 use serde::{Deserialize, Serialize};
 
+/// A table's permanent id, which outlives renames and is never reused.
+pub type TableId = u32;
+
 /// Microseconds: since the Unix epoch in stamps, since any fixed moment in timers.
 pub type Micros = u64;
 

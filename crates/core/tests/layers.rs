@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 const CORE: &str = "ids lane lease mapped state sorted_map threshold timeline token bundle control rows txn overlay \
                     fleet_state follow reservation author preview writer transfer replica consensus term wire engine";
-const ENGINE: &str = "io node timers delivery sync acks admin terms startup summaries frames \
+const ENGINE: &str = "io node timers delivery sync acks admin term_relay terms startup summaries frames \
                       commits settle chores lifecycle calls";
 
 #[test]

@@ -1,10 +1,9 @@
 //! What one statement did to one row.
 
 use super::{Value, ValueRef};
+pub use crate::ids::TableId;
 use crate::ids::{HlcTimestamp, Micros};
 
-/// A table's permanent id, which outlives renames and is never reused.
-pub type TableId = u32;
 /// A column's permanent id.
 pub type ColumnId = u32;
 /// A column and the value assigned to it.

@@ -94,6 +94,7 @@ mod tests {
 
     const OWN: OriginId = OriginId(1);
     const PEER: OriginId = OriginId(2);
+    const URGENT: u64 = 99;
 
     fn commit(origin: OriginId, version: u64, bytes: usize) -> Input {
         let txn = Txn::of_rows(TxnId { origin, version }, 1, Vec::new(), vec![0; bytes].into());
@@ -105,7 +106,7 @@ mod tests {
             Input::Disk(Notice::Event(Event::Committed(txns))) | Input::Committed(_, txns) => {
                 txns[0].id().version
             }
-            _ => 0,
+            _ => URGENT,
         }
     }
 
@@ -116,7 +117,8 @@ mod tests {
     #[test]
     fn only_peers_small_commits_wait_and_nothing_overtakes_them() {
         let (mailer, mut mailbox) = open();
-        let urgent = [commit(OWN, 0, 1), commit(PEER, 0, 1 << 20), Input::Seeds(Vec::new())];
+        let urgent =
+            [commit(OWN, URGENT, 1), commit(PEER, URGENT, 1 << 20), Input::Seeds(Vec::new())];
         for input in urgent {
             mailbox.doze(OWN);
             [1, 2].into_iter().for_each(|version| mailer.send(commit(PEER, version, 1)));
@@ -127,7 +129,7 @@ mod tests {
             mailbox.doze(OWN);
             mailer.send(commit(PEER, 4, 1));
             assert_eq!(mailbox.rise().count(), 0);
-            assert_eq!(received(&mut mailbox), [1, 2, 0, 3, 4]);
+            assert_eq!(received(&mut mailbox), [1, 2, URGENT, 3, 4]);
         }
         mailbox.doze(OWN);
         mailer.send(commit(PEER, 5, 1));

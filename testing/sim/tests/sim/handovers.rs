@@ -61,7 +61,12 @@ fn a_leader_that_lags_behind_a_change_of_voters_commits_nothing() {
         world.network.narrow(lagging, 200_000);
         world.write(others[1], vec![Upsert(1, 9), Pad(12_000_000)], Mode::Local);
         world.run(SECOND)?;
-        world.must_change_schema(others[1])?;
+        // A decree lies behind that write only if the writer publishes it, and not another voter.
+        let schema = |world: &World, host| world.disk(host).fleet_state.schema_number();
+        while schema(world, lagging) == schema(world, others[1]) {
+            world.must_change_schema(others[1])?;
+            world.run(SECOND)?;
+        }
         for _ in 0..4 {
             let new = world.add_host();
             world.start(new)?;

@@ -39,10 +39,3 @@ impl Node {
         }
     }
 }
-
-impl crate::engine::Engine {
-    /// Names the machine. The nodes on it have one clock, which must count once when rows expire.
-    pub fn set_machine(&mut self, machine: u32) {
-        self.node.overlay.clocks_mut().machine = machine;
-    }
-}

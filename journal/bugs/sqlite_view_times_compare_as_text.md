@@ -12,6 +12,6 @@
 
 **Test.** `a_computed_time_has_its_type_in_a_view_that_only_sqlite_can_read` in `crates/meshrow/tests/postgres/meanings.rs`.
 
-**Times among other text.** We first left out a column such as `ifnull(at, 'never')`, so on the port noon was before `2027-01-05T06:00:00Z` there, though not over HTTP. Such a column now keeps the type of its times, through subqueries and choices too. A comparison reads as a time whatever is spelt like one, on both sides. `times_among_other_text_in_a_view_compare_as_times` shows it.
+**Times among other text.** We first left out a column such as `ifnull(at, 'never')`, so on the port noon was before `2027-01-05T06:00:00Z` there, though not over HTTP. Such a column now keeps the type of its times, through subqueries too. A comparison reads as a time whatever is spelt like one, on both sides. `times_among_other_text_in_a_view_compare_as_times` shows it.
 
-**Limit.** Booleans are left out, since the normaliser takes any number for one.
+**Limit.** Booleans are left out, since the normaliser takes any number for one. `CASE`, `coalesce`, `greatest` or a `UNION` around a mixed column gives plain text, so that is still open. We passed the type through those for a while. An independent test, run by a model, then showed a real `TEXT` column in another branch being compared as UUIDs, so that a `DELETE` took three rows for one. That was undone.

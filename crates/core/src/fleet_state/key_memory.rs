@@ -18,7 +18,6 @@ use super::{FleetState, MIGRATION_KEYS};
 use crate::control::{Control, MigrationKey};
 use crate::ids::{HlcTimestamp, MemberId, Micros, SECOND};
 use crate::lane::if_present;
-use crate::timeline::AGREEMENT;
 use crate::txn::Txn;
 
 /// How long after its write a key that carries no time is sure not to run again.
@@ -49,14 +48,6 @@ pub struct KeyMemory {
     /// their writes, and not that no client was answered.
     #[serde(deserialize_with = "if_present")]
     booted: Micros,
-}
-
-/// The time of day, when the node is sure of it.
-#[derive(Clone, Copy, Debug)]
-pub struct KeyTime {
-    pub now: Micros,
-    /// The node has lost no key since then. Its memory has stamps, which may be far ahead of this.
-    pub whole_since: Micros,
 }
 
 /// Why a key that a node does not know must not run.
@@ -114,24 +105,19 @@ impl KeyMemory {
     pub fn judge(
         &self,
         made: Option<Micros>,
-        time: Option<KeyTime>,
+        time: Option<Micros>,
         fleet_state: &FleetState,
     ) -> Result<(), Unjudged> {
-        let Some(KeyTime { now, whole_since }) = time else {
-            let earliest = Some(KeyTime { now: 0, whole_since: Micros::MAX });
-            let may_run = made.is_none() && self.judge(None, earliest, fleet_state).is_ok();
+        let Some(now) = time else {
+            let may_run = made.is_none() && self.judge(None, Some(0), fleet_state).is_ok();
             return if may_run { Ok(()) } else { Err(Unjudged::Timeless) };
         };
         let time = made.unwrap_or(now.saturating_sub(BARE_KEY_LIFE));
-        let of_day = |stamp: Micros| match stamp {
-            NEXT_START => stamp,
-            _ => stamp.min(whole_since.saturating_add(AGREEMENT)),
-        };
         match made {
             _ if time > now => Err(Unjudged::Ahead(time - now)),
-            _ if time < of_day(self.lost) => Err(Unjudged::Lost(of_day(self.lost) - time)),
+            _ if time < self.lost => Err(Unjudged::Lost(self.lost - time)),
             Some(_) if time < self.oldest => Err(Unjudged::TooOld),
-            Some(_) if time < of_day(self.booted) => Err(Unjudged::Booted),
+            Some(_) if time < self.booted => Err(Unjudged::Booted),
             None if time < self.doubted && self.is_in_doubt(fleet_state) => Err(Unjudged::Doubted),
             _ => Ok(()),
         }

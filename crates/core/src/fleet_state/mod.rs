@@ -42,7 +42,7 @@ use self::eviction::{Evictions, Keys};
 use self::format::{DecreedSince6, HeldSince6};
 pub use self::format::{FORMAT, OLDEST_LINKED_FORMAT};
 pub use self::install::Install;
-pub use self::key_memory::{BARE_KEY_LIFE, KeyMemory, KeyTime, Unjudged};
+pub use self::key_memory::{BARE_KEY_LIFE, KeyMemory, Unjudged};
 use self::landmarks::Landmarks;
 pub use self::landmarks::{Line, Side};
 use self::leaving::{Departures, Notices};

@@ -257,9 +257,12 @@ impl Handover for Files<'_, '_> {
         let (replica, ready) = (&self.writer.replica, unswapped(self.ready.as_mut()));
         let (Writer { witness, member, shared, .. }, db) = (&*self.writer, &mut ready.staged.db);
         db.begin()?;
-        witness.note_snapshot(db, *member, (&replica.fleet_state, fleet_state), || {
-            shared.begin_key_memory()
-        })?;
+        witness.note_snapshot(
+            db,
+            *member,
+            (&replica.fleet_state, fleet_state),
+            shared.time_of_day(),
+        )?;
         db.commit()?;
         replica.prepare(db, fleet_state)?;
         ready.write_ahead()

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use meshrow_core::engine::Event;
-use meshrow_core::fleet_state::{Awaited, FleetState, KeyTime};
+use meshrow_core::fleet_state::{Awaited, FleetState};
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use meshrow_core::timeline::Timeline;
 use meshrow_core::txn::Txn;
@@ -196,7 +196,7 @@ impl Shared {
     }
 
     /// The time by which idempotency keys are judged.
-    pub fn sure_time(&self) -> Option<KeyTime> {
+    pub fn sure_time(&self) -> Option<Micros> {
         let now = (self.options.clock)();
         self.key_clock.time(*self.timeline.lock(), now)
     }

@@ -143,7 +143,7 @@ impl Storage for Batch<'_> {
             retries::note_own_start(&self.shared.db_path, txn, &self.replica.fleet_state);
         }
         self.entries.extend(self.shared.history.watch_terms(txn, &self.replica.fleet_state));
-        let note = self.witness.note_for(txn, self.replica, || self.shared.begin_key_memory())?;
+        let note = self.witness.note_for(txn, self.replica, || self.shared.time_of_day())?;
         let note = note.unwrap_or_default();
         self.replica.record(txn, &note)?;
         self.replica.save_note(&note)

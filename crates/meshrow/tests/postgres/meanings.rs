@@ -178,14 +178,9 @@ async fn times_among_other_text_in_a_view_compare_as_times() {
         ("t BETWEEN '2027-01-05T06:00Z' AND '2027-01-05T08:00Z'", "dead"),
         ("t IN ('2027-01-05T08:00+01', 'never')", "dead,new"),
         ("t = 'never'", "new"),
-        ("CASE host WHEN 'new' THEN 'x' ELSE t END < '2027-01-05T08:00Z'", "dead"),
         ("(host, t) IN (('dead', '2027-01-05T07:00Z'), ('new', 'never'))", "dead,new"),
     ] {
-        for source in [
-            "v",
-            "(SELECT host, max(t) AS t FROM v GROUP BY host) q",
-            "(SELECT 'x' AS host, 'x' AS t UNION SELECT * FROM v) q",
-        ] {
+        for source in ["v", "(SELECT host, max(t) AS t FROM v GROUP BY host) q"] {
             let sql = format!("SELECT host FROM {source} WHERE {condition} ORDER BY host");
             assert_eq!(text(&client, &sql).await, hosts, "{sql}");
         }

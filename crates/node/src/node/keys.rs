@@ -170,7 +170,7 @@ impl Node {
 fn matters(why: Unjudged, made: Option<Micros>, way: Way, fleet_state: &FleetState) -> bool {
     match made {
         // Only a schema change makes the same statements take another way.
-        Some(made) if why == Unjudged::Booted => {
+        Some(made) if matches!(why, Unjudged::Booted | Unjudged::Lost(_) | Unjudged::TooOld) => {
             made <= fleet_state.schema_stamp().time + AGREEMENT
         }
         Some(_) => true,

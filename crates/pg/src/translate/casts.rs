@@ -117,11 +117,10 @@ impl Translator<'_> {
     pub(super) fn unify(&mut self, terms: Vec<Term>) -> Result<Vec<Term>> {
         let kind = common_kind(terms.iter().map(|term| term.kind))?;
         let padding = Padding::of_choice(&terms);
-        let among = terms.iter().find_map(|term| term.among);
         let terms = terms.into_iter().map(|term| self.as_choice(term, kind, padding));
         let terms = terms.collect::<Result<Vec<_>>>()?;
         let is_whole = terms.iter().all(|term| term.is_whole);
-        Ok(terms.into_iter().map(|term| Term { is_whole, among, ..term }).collect())
+        Ok(terms.into_iter().map(|term| term.whole_if(is_whole)).collect())
     }
 
     pub(super) fn convert(&mut self, term: Term, to: Type, context: Context) -> Result<Term> {

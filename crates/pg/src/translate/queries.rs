@@ -239,8 +239,7 @@ impl Translator<'_> {
         for (one, other) in left.columns.iter_mut().zip(&mut right.columns) {
             let kind = common_kind([one.term.kind, other.term.kind])?;
             let padding = Padding::of_choice([&one.term, &other.term]);
-            let among = one.term.among.or(other.term.among);
-            one.term = Term { among, ..self.as_choice(one.term.clone(), kind, padding)? };
+            one.term = self.as_choice(one.term.clone(), kind, padding)?;
             other.term = self.as_choice(other.term.clone(), kind, padding)?;
             one.term.not_null &= other.term.not_null;
             one.term.is_whole &= other.term.is_whole;

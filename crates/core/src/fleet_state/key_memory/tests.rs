@@ -11,8 +11,8 @@ fn info(name: &str) -> MemberInfo {
     MemberInfo { name: name.into(), region: String::new(), address, http: String::new() }
 }
 
-fn at(now: Micros) -> Option<KeyTime> {
-    Some(KeyTime { now, whole_since: now })
+fn at(now: Micros) -> Option<Micros> {
+    Some(now)
 }
 
 /// Admits the member if it is new, and gives its start.
@@ -89,14 +89,12 @@ fn a_key_from_before_a_boot_is_refused_for_good_even_by_a_lone_node() {
 }
 
 #[test]
-fn stamps_that_are_ahead_keep_no_fresh_key_from_running() {
+fn a_key_from_before_a_starts_stamp_does_not_run_though_the_clock_was_set_back() {
     for member in [FIRST, MemberId(3)] {
         let (mut state, mut memory) = fleet();
         let start = start_of(&mut state, member, "b", NOW + 3600 * SECOND);
         memory.start(&start, false, NOW, &state);
-        let time = Some(KeyTime { now: NOW + 2 * SECOND, whole_since: NOW });
-        let runs = |made| memory.judge(Some(made), time, &state).is_ok();
-        assert_eq!([NOW - 1, NOW + 2 * SECOND].map(runs), [false, true]);
+        assert!(memory.judge(Some(NOW + 20 * SECOND), at(NOW + 30 * SECOND), &state).is_err());
     }
 }
 

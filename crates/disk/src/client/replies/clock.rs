@@ -3,11 +3,8 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use meshrow_core::fleet_state::KeyTime;
 use meshrow_core::ids::{MILLI, Micros};
 use meshrow_core::timeline::{AGREEMENT, Doubt, Timeline};
-
-use crate::threads::shared::Shared;
 
 /// How often a key asks whether a peer has confirmed the time.
 const POLL_EVERY: Micros = 20 * MILLI;
@@ -18,34 +15,23 @@ pub struct KeyClock {
     /// The latest time in a key that was found to have come. Peers' readings set the time of day back a little now and
     /// then, which must not make that key early again.
     reached: AtomicU64,
-    /// When the node last started or lost keys.
-    whole_since: AtomicU64,
 }
 
 impl KeyClock {
-    pub fn time(&self, timeline: Timeline, steady: Micros) -> Option<KeyTime> {
+    pub fn time(&self, timeline: Timeline, steady: Micros) -> Option<Micros> {
         let now = timeline.sure_time(steady)?;
-        let whole_since = timeline.sure_time(self.whole_since.load(SeqCst))?;
-        Some(KeyTime { now: self.reached.load(SeqCst).clamp(now, now + AGREEMENT), whole_since })
+        Some(self.reached.load(SeqCst).clamp(now, now + AGREEMENT))
     }
 
     /// How long to wait before asking again about a key that was `made` then, if that may let it run.
     pub fn wait_for(&self, made: Micros, timeline: Timeline, steady: Micros) -> Option<Micros> {
-        let Some(KeyTime { now, .. }) = self.time(timeline, steady) else {
+        let Some(now) = self.time(timeline, steady) else {
             return (timeline.doubt == Doubt::Booted).then_some(POLL_EVERY);
         };
         if made <= now {
             self.reached.fetch_max(made, SeqCst);
         }
         Some(made.saturating_sub(now)).filter(|ahead| (1..=AGREEMENT).contains(ahead))
-    }
-}
-
-impl Shared {
-    /// Gives the time of day, for a node whose memory of keys may begin only now.
-    pub fn begin_key_memory(&self) -> Micros {
-        self.key_clock.whole_since.store((self.options.clock)(), SeqCst);
-        self.time_of_day()
     }
 }
 
@@ -61,7 +47,7 @@ mod tests {
         let set_back = |by: Micros| Timeline { offset: -(by as i64), ..Timeline::default() };
         assert_eq!(clock.wait_for(made, set_back(3 * MILLI), made), Some(3 * MILLI));
         assert_eq!(clock.wait_for(made, set_back(0), made), None);
-        let is_early = |by| clock.time(set_back(by), made).unwrap().now < made;
+        let is_early = |by| clock.time(set_back(by), made).unwrap() < made;
         assert_eq!([3 * MILLI, 60 * SECOND].map(is_early), [false, true]);
     }
 }

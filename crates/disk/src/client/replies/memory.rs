@@ -71,7 +71,7 @@ impl Witness {
     }
 
     /// The note for a transaction that no client of this run made, and that the replica is about to
-    /// record. `now` gives the time of day, and is called only if the memory may then lack keys.
+    /// record. `now` gives the time of day.
     pub fn note_for(
         self,
         txn: &Txn,
@@ -105,17 +105,17 @@ impl Witness {
         db: &mut Database,
         member: MemberId,
         (held, next): (&FleetState, &FleetState),
-        now: impl Fn() -> Micros,
+        now: Micros,
     ) -> Result<(), Error> {
         let saved = load(db.connection())?;
         let mut memory = saved.unwrap_or_else(|| KeyMemory::inherited(member, held));
         let (began, before) = (self.began(held), memory.clone());
         if memory.is_passed_by(held, next, self.is_latest || began.is_some()) {
-            memory.lose_earlier(began, now().max(next.clock()));
+            memory.lose_earlier(began, now.max(next.clock()));
         }
         if next.next_key_to_go() != held.next_key_to_go() {
             // The node has not seen which migrations' keys were pushed out.
-            memory.drop_before(now());
+            memory.drop_before(now);
         }
         if memory != before {
             store(db, &memory)?;

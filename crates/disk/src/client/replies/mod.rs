@@ -14,7 +14,7 @@ pub mod released;
 use std::io;
 
 use meshrow_core::control::MigrationKey;
-use meshrow_core::fleet_state::{FleetState, KeyMemory, KeyTime, Unjudged};
+use meshrow_core::fleet_state::{FleetState, KeyMemory, Unjudged};
 use meshrow_core::ids::{HlcTimestamp, Micros, TxnId};
 use meshrow_core::rows::Value;
 use meshrow_core::token::{Position, Token};
@@ -152,7 +152,7 @@ impl Key {
     pub fn check_new(
         &self,
         memory: Option<&KeyMemory>,
-        time: Option<KeyTime>,
+        time: Option<Micros>,
         fleet_state: &FleetState,
     ) -> Result<(), ApiError> {
         let Some(memory) = memory else { return Ok(()) };

@@ -133,6 +133,23 @@ fn a_new_disk_runs_no_key_again_whose_table_has_become_linearizable() {
     assert_eq!(node.rows("SELECT balance FROM accounts"), json!([[2]]));
 }
 
+#[test]
+fn a_new_disk_runs_a_claim_whose_key_is_older_if_the_schema_has_not_changed() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(2);
+    with_accounts(&node);
+    replace_accounts(&node, LINEARIZABLE);
+    // Clocks count as equal within a second.
+    let key = key_ahead_by(2000);
+    let later = key_ahead_by(2500);
+    eventually("its time has come", || node.write_keyed(&later, "", DEPOSIT).status == 200);
+    let before = node.rows("SELECT balance FROM accounts")[0][0].as_i64().unwrap();
+    fleet.wipe("n2").unwrap();
+    node.await_health();
+    decided(&node, &key, DEPOSIT).ok();
+    assert_eq!(node.rows("SELECT balance FROM accounts"), json!([[before + 1]]));
+}
+
 /// See `journal/one-judge-of-keys.md`.
 #[test]
 fn known_issue_a_new_disk_runs_a_bare_key_again_whose_table_has_become_linearizable() {

@@ -6,6 +6,6 @@
 
 **Cause.** That node's memory of plain writes began after the key was made, so the judge feared a first try as a plain write. That takes a schema change in between, which it checked only after a boot.
 
-**Fix.** It checks that for every gap in the memory.
+**Fix.** It checks that for every gap in the memory. Our first version then ran the keys of an old fleet in one that was founded from its backup, which an older test caught. So a fleet with no schema change of its own still refuses.
 
 **Test.** `a_new_disk_runs_a_claim_whose_key_is_older_if_the_schema_has_not_changed`.

@@ -171,7 +171,9 @@ fn matters(why: Unjudged, made: Option<Micros>, way: Way, fleet_state: &FleetSta
     match made {
         // Only a schema change makes the same statements take another way.
         Some(made) if matches!(why, Unjudged::Booted | Unjudged::Lost(_) | Unjudged::TooOld) => {
-            made <= fleet_state.schema_stamp().time + AGREEMENT
+            // A fleet that was founded from a backup has had none, but the key may be the old fleet's.
+            let changed = fleet_state.schema_stamp().time;
+            changed == 0 || made <= changed + AGREEMENT
         }
         Some(_) => true,
         None => way == Way::Migration && fleet_state.next_key_to_go().is_some(),

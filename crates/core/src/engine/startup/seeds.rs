@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::engine::{Engine, Obstacle};
+use crate::engine::Obstacle;
 use crate::ids::{Address, FleetId, Micros, SECOND};
 
 /// After one seed has named its fleet, the others have this long to name another.
@@ -24,10 +24,9 @@ pub struct Seeds {
     expelled_from: Option<FleetId>,
 }
 
-impl Engine {
-    /// Tells a new engine that this fleet has expelled the member that its directory was.
+impl super::Startup {
     pub fn recall_expulsion(&mut self, fleet: FleetId) {
-        self.startup.seeds.expelled_from = Some(fleet);
+        self.seeds.expelled_from = Some(fleet);
     }
 }
 

@@ -32,11 +32,12 @@ pub(super) struct Swept {
     pub id: u32,
     pub name: String,
     pub is_linearizable: bool,
-    /// These three are SQL.
+    /// These four are SQL.
     table: String,
     column: String,
-    /// With the collations that tell its rows apart, which need not be the columns' own.
     key: String,
+    /// With the collations that tell its rows apart, which need not be the columns' own.
+    exact_key: String,
 }
 
 impl Tables {
@@ -44,12 +45,13 @@ impl Tables {
         let with = |column: fn(&Table) -> Option<&Column>| {
             Vec::from_iter(catalog.tables.iter().filter_map(|it| Some(Swept::of(it, column(it)?))))
         };
-        let [name, table, column, key] = [LEASES, LEASES, "id", "id"].map(String::from);
+        let [name, table, column, key, exact_key] =
+            [LEASES, LEASES, "id", "id", "id"].map(String::from);
         Self {
             number,
             version: catalog.version,
             has_leases: catalog.has_leases(),
-            leases: Swept { id: 0, name, is_linearizable: false, table, column, key },
+            leases: Swept { id: 0, name, is_linearizable: false, table, column, key, exact_key },
             leased: with(Table::lease_column),
             expiring: with(Table::deadline_column),
         }
@@ -72,20 +74,21 @@ impl Swept {
             name,
             is_linearizable,
             column: quote(&column.name),
-            key: Vec::from_iter(key).join(", "),
+            key: Vec::from_iter(table.key_columns().map(|it| quote(&it.name))).join(", "),
+            exact_key: Vec::from_iter(key).join(", "),
         }
     }
 
     /// Deletes at `most` so many of the rows whose column passes the `test`, least first.
     fn delete(&self, test: &str, params: impl IntoIterator<Item = Value>, most: u64) -> Statement {
-        let Self { table, column, key, .. } = self;
+        let Self { table, column, key, exact_key, .. } = self;
         let some = format!(
             "SELECT {key} FROM {table} WHERE {column} {test} ORDER BY {column} LIMIT {most}"
         );
-        // Without the outer query, SQLite would scan the table for the keys. Without the `+`, it might go
-        // through all the rows that pass.
+        // Without the outer query, or with the collations on the left, SQLite would scan the table for
+        // the keys. Without the `+`, it might go through all the rows that pass.
         let sql = format!(
-            "DELETE FROM {table} WHERE ({key}) IN (SELECT * FROM ({some})) AND +{column} {test}"
+            "DELETE FROM {table} WHERE ({key}) IN (SELECT {exact_key} FROM ({some})) AND +{column} {test}"
         );
         Statement::new(sql, params)
     }

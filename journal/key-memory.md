@@ -45,7 +45,7 @@ A node keeps no results that are large, or that its disk lost in a rollback, and
 
 **A key from a fast clock waits.** The first plan allowed a key to be up to S ahead. A later disk must then refuse all keys for S after its start, and so could not take fresh ones at once. Holding the request until the key's time has come makes S zero. It costs a fast client its skew, up to 1 s, and beyond that the key is refused.
 
-**The times are stamps.** A new disk whose clock is an hour slow would set its memory an hour too early. Its start is stamped after the decree that admitted it, so that stamp is right whatever its clock says. While a fleet's stamps run ahead, that refused fresh keys, so the confirmed time of day now caps it.
+**The times are stamps.** A new disk whose clock is an hour slow would set its memory an hour too early. Its start is stamped after the decree that admitted it, so that stamp is right whatever its clock says. While a fleet's stamps run ahead, that refuses fresh keys, and [capping it let a key run twice](bugs/stamps_ahead_refuse_fresh_keys.md).
 
 **A boot is a doubt.** An old image looks intact, and the peers that hold its lost writes may be cut off. Asking every member would take one round trip. But the real disk could then return with a write that no member had, and only a seal excludes that. So the doubt lasts about four report periods. A first draft ended it at the prune point alone. An idle fleet can close the earlier run by a seal that is just older than the start, and never seal again.
 

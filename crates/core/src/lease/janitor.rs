@@ -85,3 +85,16 @@ impl<Row: PartialEq> Sweep<Row> {
         self.oldest = oldest;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_janitor_steps_in_once_the_oldest_row_has_outlasted_those_before_it() {
+        let (mut sweep, third) = (Sweep::default(), Duty { turn: 2, ..Duty::default() });
+        let mut is_due = |turns: u64, row| sweep.is_due(turns * TURN, &third, Some(row));
+        assert!((0..6).all(|turns| !is_due(turns, turns)), "another is at work");
+        assert_eq!([6, 7, 8].map(|turns| is_due(turns, 9)), [false, false, true]);
+    }
+}

@@ -10,8 +10,10 @@
 
 **Cost.** If the power fails everywhere in the middle of a claim, no node answers until every voter is back or replaced, or the operator gives `--trust-disk`.
 
-**What remains.** A node that reaches too few voters, and goes by a fresh peer, hears of no such claim. Nor does one whose process restarts during this wait.
+**What remains.** A node that reaches too few voters, and goes by a fresh peer, hears of no such claim.
 
-**Still open.** An independent test, run by a model, then staged that restart, since the wait is only in memory. It also found that the node waits for any claim that one voter names, even if no majority can have saved it. So two voters that boot beside a dead one can answer nothing until it returns. `known_issue_a_restart_ends_a_booted_nodes_wait_for_saved_claims` and `known_issue_a_failed_claim_keeps_two_voters_that_boot_waiting_for_a_dead_one` show both.
+**A hole in that fix.** An independent test, run by a model, restarted the process during the wait, which was only in memory. The node then answered at once. Now it saves its disk as unvouched until the wait is over, so the next run asks the voters again. `a_booted_nodes_wait_for_saved_claims_outlasts_a_restart` shows that.
+
+**Still open.** The node waits for any claim that one voter names, even if no majority can have saved it. So two voters that boot beside a dead one can answer nothing until it returns. Counting the answers is not enough: with the dead voter, two that name the claim may have been a majority. `known_issue_a_failed_claim_keeps_two_voters_that_boot_waiting_for_a_dead_one` shows it.
 
 **Tests.** `a_leader_that_returns_on_an_old_or_empty_disk_shows_its_last_claim` and `voters_that_all_boot_decide_on_their_saved_claims_before_they_answer`, in the simulator.

@@ -10,8 +10,8 @@
 
 The claim cannot give way in place of the write: the leader decides it without hearing from this node again. So this is a third case in which a plain write waits for other nodes.
 
-**What remains.** A claim that gets `unknown_outcome` because its leader is lost may yet take effect, and then merges like a peer's write.
+**What remains.** A claim that gets `unknown_outcome` because its leader is lost may yet take effect, and then merges like a peer's write. And if large writes keep coming, a claim keeps its hold on the third try, so that it is not starved. Plain writes then wait with it.
 
-**Still open.** An independent test, run by a model, then found two faults. A block that changes the schema never asks for the holds, so 7 of 97 increments were lost. And a claim takes its hold before it waits for a large write to spread, so plain writes waited 30 s. Neither has a test.
+**Two faults in that fix** have entries of their own: [a block with DDL passed the hold](schema_change_passes_a_claims_hold.md), and [a claim held its tables before it could be sent](unsent_claim_holds_plain_writes.md).
 
-**Test.** Both in `crates/meshrow/tests/node/linearizable/mixed.rs`.
+**Test.** Those in `crates/meshrow/tests/node/linearizable/mixed.rs`.

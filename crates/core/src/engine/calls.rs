@@ -7,7 +7,7 @@ use crate::engine::acks::reach::duty;
 use crate::engine::terms::Terms;
 use crate::engine::{Arrears, Engine, Goal, HandedOver, Holdup, Now, State, Status, report_period};
 use crate::fleet_state::FleetState;
-use crate::ids::{Address, FleetId, MemberId, Micros, OriginId, TxnId};
+use crate::ids::{Address, FleetId, HlcTimestamp, MemberId, Micros, OriginId, TxnId};
 use crate::lease::Outlook;
 use crate::overlay::{Clocks, Peer};
 use crate::replica::trust::DiskTrust;
@@ -29,6 +29,11 @@ impl Engine {
     /// Whether it would answer clients, but for claims that the voters have saved and not applied.
     pub fn awaits_claims(&self) -> bool {
         self.startup.awaits_claims(&self.node)
+    }
+
+    /// Whether a claim that follows these, and this node's own writes, would wait for large writes to spread.
+    pub fn would_keep_claim_back(&self, after: Vec<HlcTimestamp>) -> bool {
+        self.terms.would_keep_back(&self.node, after)
     }
 
     /// Bytes of peers' transactions that are here and not yet committed.

@@ -70,6 +70,11 @@ impl Terms {
         self.participant.withdraw(ticket)
     }
 
+    pub fn would_keep_back(&self, node: &Node, mut after: Vec<HlcTimestamp>) -> bool {
+        after.extend(last_write(node));
+        self.participant.would_keep_back(&after)
+    }
+
     pub fn last_claim(&self) -> Option<(OriginId, u64)> {
         self.participant.last_claim()
     }

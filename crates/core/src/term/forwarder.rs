@@ -58,6 +58,11 @@ struct Sent {
 }
 
 impl Participant {
+    /// Whether a request that follows these would wait for large writes to spread.
+    pub fn would_keep_back(&self, after: &[HlcTimestamp]) -> bool {
+        self.forwarder.spread.awaited(after).iter().any(|it| self.forwarder.spread.may_lack(it))
+    }
+
     /// Gives up a request, which is still answered. True if it has not been sent, and so will never take effect.
     pub fn withdraw(&mut self, ticket: u64) -> bool {
         self.forwarder.attempts.values_mut().find(|it| it.ticket == ticket).is_some_and(|it| {

@@ -9,12 +9,13 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::task::Waker;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use meshrow_model::{ApiError, Code};
 use meshrow_schema::lexer::tokens;
-use meshrow_store::Request;
+use meshrow_store::{Hold, Request, timed_out};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -29,6 +30,8 @@ const FILE: &str = "undecided";
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How often the writer looks whether a write has waited that long.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// How often a new barricade looks whether the claims before it have ended.
+const LOOK_FOR_CLAIMS: Duration = Duration::from_millis(1);
 
 /// How a barricade's wait for other nodes stands.
 #[derive(Clone, Copy)]
@@ -113,6 +116,8 @@ pub struct Undecided {
 pub struct Barricade {
     shared: Arc<Shared>,
     state: Arc<State>,
+    /// Keeps back this node's claims that write plain rows.
+    hold: Option<Hold>,
 }
 
 impl Barricade {
@@ -120,11 +125,23 @@ impl Barricade {
     pub(crate) fn raise(shared: &Arc<Shared>) -> Result<Self, ApiError> {
         let state = Arc::<State>::default();
         let terms = Terms { barricade: Some(state.clone()), ..Terms::default() };
-        let barricade = Self { shared: shared.clone(), state };
+        let barricade = Self { shared: shared.clone(), state, hold: None };
         // An empty write does not pass a slow one, so its turn comes after that.
         let empty = Work::Client(Arc::new(Request::Statements(Vec::new().into())), Duration::MAX);
         let answer = shared.submit(empty, terms)?.blocking_recv();
         answer.map_err(|_| shared.queue.lock().refusal())?.map(|_| barricade)
+    }
+
+    /// Blocks until this node's claims that write plain rows are answered, and keeps later ones back.
+    pub(crate) fn hold_claims(&mut self, most: Duration) -> Result<(), ApiError> {
+        let (hold, began) = (self.hold.insert(self.shared.holds.for_migration()), Instant::now());
+        while hold.poll(Waker::noop()).is_pending() {
+            if began.elapsed() > most {
+                return Err(timed_out());
+            }
+            std::thread::sleep(LOOK_FOR_CLAIMS);
+        }
+        Ok(())
     }
 
     /// From here on writes wait for other nodes, and so only while those answer.
@@ -173,7 +190,7 @@ impl Barricade {
     pub(crate) async fn undecided(shared: &Arc<Shared>) -> Self {
         loop {
             if let Some(state) = shared.undecided.waiting.lock().pop() {
-                return Self { shared: shared.clone(), state };
+                return Self { shared: shared.clone(), state, hold: None };
             }
             shared.undecided.added.notified().await;
         }

@@ -36,7 +36,8 @@ pub fn draft(
 ) -> Result<Draft, ApiError> {
     let limits = shared.options.limits;
     let limits = Limits { run_time: limits.run_time.min(run_time), ..limits };
-    let (barricade, source) = (Barricade::raise(shared)?, shared.source_of(request));
+    let (mut barricade, source) = (Barricade::raise(shared)?, shared.source_of(request));
+    barricade.hold_claims(limits.run_time)?;
     let mut local = view::open(shared)?.run_after(change, request, &limits)?;
     let room = change.room().unwrap_or(0).min(MAX_MIGRATION_ROWS_BYTES);
     if local.rows.len() > room {

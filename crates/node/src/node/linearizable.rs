@@ -22,6 +22,8 @@ use crate::gate::Gate;
 
 /// The KiB of requests that may wait for the leader at one time. Each takes at least one.
 const MAX_WAITING_KIB: usize = 32 << 10;
+/// After waiting this often for large writes without its hold, a claim keeps that, or a bulk load would starve it.
+const MAX_STAND_INS: usize = 2;
 const PATIENCE: Duration = Duration::from_secs(2);
 const NO_LEADER: &str = "this node is in touch with no leader that has a majority of the voters";
 
@@ -211,8 +213,8 @@ impl Node {
         if forwarded.is_mixed() {
             let tables = aside_if(is_slow, || tables_to_hold(request, schema))?;
             if !tables.is_empty() {
-                held =
-                    Some(Box::new(cancel.within(*timeout, self.0.disk.hold(tables)).await??) as _);
+                let hold = self.hold_once_spread(tables, &after, schema);
+                held = Some(cancel.within(*timeout, hold).await??);
             }
             after.extend(self.0.disk.shown_frontier());
         }
@@ -231,6 +233,34 @@ impl Node {
         // Even if it changed nothing, its token must cover the bundles that it saw.
         let (found, changed, bytes, repeated) = (found.map(Found::new), true, 0, false);
         Ok(Written { results, txn, token, changed, bytes, found, repeated })
+    }
+
+    /// Holds a claim's plain tables. If the claim would then wait for large writes to spread, this lets go, and has
+    /// a request that changes nothing wait in its place.
+    async fn hold_once_spread(
+        &self,
+        tables: Vec<TableId>,
+        causes: &[HlcTimestamp],
+        schema: &Schema,
+    ) -> Result<Box<dyn Send>, ApiError> {
+        for _ in 0..MAX_STAND_INS {
+            let held = self.0.disk.hold(tables.clone()).await?;
+            let mut after = causes.to_vec();
+            after.extend(self.0.disk.shown_frontier());
+            let asked = after.clone();
+            let waits = self.0.engine.inspect(move |it| it.engine.would_keep_claim_back(asked));
+            if waits.await != Some(true) {
+                return Ok(Box::new(held));
+            }
+            drop(held);
+            let nothing = Request::Statements(vec!["SELECT 1".into()].into());
+            let body = Forwarded::new(&nothing, None, schema)?.encode()?;
+            let mut stand_in = self.forward(term::Request { after, body }, Caller::unlimited())?;
+            if !matches!(stand_in.answer().await, Answer::Decided(_)) {
+                return Err(not_written());
+            }
+        }
+        Ok(Box::new(self.0.disk.hold(tables).await?))
     }
 
     fn forward<'a>(

@@ -258,8 +258,7 @@ fn fleet_in_term(size: usize) -> Outcome<(World, Host, Vec<Host>)> {
 }
 
 #[test]
-#[should_panic(expected = "it lacks its claim")]
-fn known_issue_a_restart_ends_a_booted_nodes_wait_for_saved_claims() {
+fn a_booted_nodes_wait_for_saved_claims_outlasts_a_restart() {
     let (mut world, first, others) = fleet_in_term(3).unwrap();
     let image = world.disk(first).clone();
     lose_leader_after_a_claim(&mut world, first, &others).unwrap();
@@ -270,9 +269,11 @@ fn known_issue_a_restart_ends_a_booted_nodes_wait_for_saved_claims() {
     world.run(8 * SECOND).unwrap();
     assert!(!world.answers(first), "it does not wait");
     world.kill(first);
-    // The simulator's own check may see the fault first.
-    let started = world.start(first);
-    assert!(world.answers(first), "{started:?}");
+    world.boot(first);
+    world.run(8 * SECOND).unwrap();
+    assert!(!world.answers(first), "it waits no longer");
+    world.loses = None;
+    world.just_until(|world| world.answers(first)).unwrap();
     assert_eq!(world.last_claim_on(first), shown, "it lacks its claim");
 }
 

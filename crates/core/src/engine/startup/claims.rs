@@ -2,7 +2,8 @@
 //!
 //! A claim is committed once most voters have saved it, and no summary shows that. So the voters name such claims
 //! to a starting node. If its disk may be old or new, it answers only once each is applied or dropped. That can take
-//! a decree, so the node votes meanwhile as if it were ready.
+//! a decree, so the node votes meanwhile as if it were ready. But it saves its disk as unvouched, so that a restart
+//! asks the voters again.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ use crate::engine::node::Node;
 use crate::engine::{Action, State};
 use crate::ids::OriginId;
 use crate::replica::mark::Assurance;
+use crate::replica::trust::DiskTrust;
 use crate::wire::Reply;
 
 pub(super) struct Claims {
@@ -47,18 +49,33 @@ impl Startup {
 }
 
 impl Starter<'_> {
-    /// Tells the host of any change.
-    pub(super) fn show_state(&mut self) {
-        let (held, claims) = (&self.node.durable, &mut self.startup.claims);
+    fn lacks_claims(&self) -> bool {
+        let (held, claims) = (&self.node.durable, &self.startup.claims);
         // The node has its peers' decrees by then, so a term that it does not know is long over.
         let is_lacked = |(term, slot): (&_, &u64)| held.slot_of(*term).is_some_and(|it| it < *slot);
-        let is_held_back = self.node.is_ready()
-            && claims.shown != State::Ready
+        claims.shown != State::Ready
             // An operator has then given up the last claims.
             && !held.is_term_broken()
-            && claims.awaited.iter().flatten().any(is_lacked);
-        let state = if is_held_back { State::Announcing } else { self.node.state };
-        if std::mem::replace(&mut claims.shown, state) != state {
+            && claims.awaited.iter().flatten().any(is_lacked)
+    }
+
+    /// Saves how far the next run may trust the disk.
+    pub(super) fn save_trust(&mut self) {
+        let most = if self.lacks_claims() { DiskTrust::Unvouched } else { DiskTrust::Proven };
+        self.consensus.save_trust(self.node.trust.min(most));
+    }
+
+    /// Tells the host of any change.
+    pub(super) fn show_state(&mut self) {
+        let is_due = self.startup.awaits_claims(self.node);
+        if is_due {
+            self.save_trust();
+        }
+        let is_held_back = is_due && self.lacks_claims();
+        // Otherwise a restart would not carry on as it was.
+        let is_saving = is_due && !self.consensus.is_saved();
+        let state = if is_held_back || is_saving { State::Announcing } else { self.node.state };
+        if std::mem::replace(&mut self.startup.claims.shown, state) != state {
             self.node.out.act(Action::State(state));
         }
         if is_held_back {

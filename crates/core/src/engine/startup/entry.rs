@@ -158,7 +158,7 @@ impl Starter<'_> {
             if self.startup.is_member {
                 self.startup.vouchers.owed = gate.held_of_retired(&self.node.durable, self.inbox);
             }
-            self.consensus.save_trust(self.node.trust);
+            self.save_trust();
             self.announce_start();
         }
         self.review_trust();

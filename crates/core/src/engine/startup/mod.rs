@@ -106,7 +106,7 @@ impl Startup {
         let elsewhere = boot.shown_elsewhere.clone();
         let is_current = is_member && assurance.covers(fleet_state) && elsewhere.is_none();
         Self {
-            claims: Claims::new(assurance, is_current),
+            claims: Claims::new(assurance, is_current && boot.saved_trust().is_vouched()),
             came_as_image: boot.saved_trust() == DiskTrust::Image,
             mark: if let Assurance::Mark(mark) = assurance { Some(mark.clone()) } else { None },
             shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(fleet_state)),

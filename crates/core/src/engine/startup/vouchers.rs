@@ -220,7 +220,7 @@ impl Starter<'_> {
 
     pub(super) fn set_trust(&mut self, trust: DiskTrust) {
         if std::mem::replace(&mut self.node.trust, trust) != trust {
-            self.consensus.save_trust(trust);
+            self.save_trust();
             self.strict.answer_holds(self.node, self.timers.chores_at);
         }
     }

@@ -1,18 +1,26 @@
 //! Claims that also write plain rows, beside their own node's plain writes.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
+use meshrow_fleet::Bottleneck;
 use serde_json::json;
 
-use super::{BUMP, fleet, leader};
-use crate::harness::{Reply, eventually, numbers};
+use super::{BUMP, fleet, leader, with_hosts};
+use crate::harness::{Reply, TestFleet, eventually, numbers};
 
 const ADD: &str = "UPDATE counts SET n = n + 1 WHERE k = 1";
 
 /// Some clients of one node add 1 by claims for as long as another does so this often with `plain`.
 fn add_both_ways(rows: u64, plain: &str, times: u64) {
+    add_beside_claims(rows, times, |fleet, index, _| drop(fleet.n(index).write(plain).ok()));
+}
+
+/// `add` gets the fleet, the index of the claims' node, and a new number each time.
+fn add_beside_claims(rows: u64, times: u64, add: impl Fn(&TestFleet, usize, u64) + Sync) {
     let fleet = fleet(3);
-    let node = fleet.n((leader(&fleet) + 1) % 3);
+    let index = (leader(&fleet) + 1) % 3;
+    let node = fleet.n(index);
     node.migrate("CREATE TABLE counts (k INTEGER PRIMARY KEY, n INTEGER)").ok();
     node.write(&format!("{} INSERT INTO counts SELECT i, 0 FROM n", numbers(rows))).ok();
     let (is_over, claimed) = (AtomicBool::new(false), AtomicU64::new(0));
@@ -30,7 +38,7 @@ fn add_both_ways(rows: u64, plain: &str, times: u64) {
         (0..3).for_each(|_| drop(scope.spawn(claim)));
         let adding = scope.spawn(|| {
             eventually("claims are under way", || claimed.load(SeqCst) > 0);
-            (0..times).for_each(|_| drop(node.write(plain).ok()));
+            (0..times).for_each(|number| add(&fleet, index, number));
         });
         let added = adding.join();
         is_over.store(true, SeqCst);
@@ -49,4 +57,42 @@ fn claims_and_small_writes_of_one_node_lose_none_of_each_others_increments() {
 #[test]
 fn nor_do_claims_and_its_slow_writes() {
     add_both_ways(2000, "UPDATE counts SET n = n + 1 + 0 * (SELECT length(zeroblob(2000000)))", 10);
+}
+
+#[test]
+fn nor_do_claims_and_its_blocks_that_change_the_schema() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    add_beside_claims(1, 20, |fleet, index, number| {
+        let url = fleet.node(&format!("n{index}")).unwrap().pg;
+        let block = format!("BEGIN; CREATE TABLE m{number} (k INT PRIMARY KEY); {ADD}; COMMIT");
+        runtime.block_on(async {
+            let (client, link) =
+                tokio_postgres::connect(&url, tokio_postgres::NoTls).await.unwrap();
+            tokio::spawn(link);
+            client.batch_execute(&block).await.unwrap();
+        });
+    });
+}
+
+#[test]
+fn a_claim_that_waits_for_a_large_write_holds_up_no_plain_write() {
+    let fleet = with_hosts(TestFleet::up(3, 3));
+    let index = (leader(&fleet) + 1) % 3;
+    let node = fleet.n(index);
+    node.migrate("CREATE TABLE counts (k INTEGER PRIMARY KEY, n INTEGER)").ok();
+    node.write("INSERT INTO counts VALUES (1, 0), (2, 0)").ok();
+    let at = fleet.node(&format!("n{index}")).unwrap().region;
+    fleet.bottleneck(Bottleneck { at, mbit: 1.0, ..Bottleneck::default() }).unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    // It takes the link 80 s, and a claim waits for 30 of them.
+    node.write(&format!("{} INSERT INTO items SELECT i, randomblob(10000) FROM n", numbers(1000)))
+        .ok();
+    let claim = node.agent.post(format!("{}/v1/transactions", node.url));
+    std::thread::spawn(move || drop(claim.send(json!([BUMP, ADD]).to_string())));
+    for _ in 0..20 {
+        std::thread::sleep(Duration::from_millis(100));
+        let began = Instant::now();
+        node.write("UPDATE counts SET n = n + 1 WHERE k = 2").ok();
+        assert!(began.elapsed() < Duration::from_secs(20), "it waited for the claim");
+    }
 }

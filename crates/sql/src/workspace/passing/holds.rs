@@ -25,6 +25,8 @@ struct Line {
 struct Place {
     number: u64,
     tables: Vec<TableId>,
+    /// It counts as using every table.
+    uses_all: bool,
     state: State,
     waker: Option<Waker>,
 }
@@ -51,7 +53,8 @@ impl Place {
             (_, State::SlowWrite | State::Awaited | State::Yielding) => is_earlier,
             (_, State::Waiting | State::Granted) => false,
         };
-        is_in_the_way && other.tables.iter().any(|table| self.tables.contains(table))
+        let shares_one = || other.tables.iter().any(|table| self.tables.contains(table));
+        is_in_the_way && (self.uses_all || other.uses_all || shares_one())
     }
 }
 
@@ -70,10 +73,17 @@ impl Holds {
         self.join(Vec::new(), State::SlowWrite)
     }
 
+    /// For the rows of a schema change, which are made like a slow write's, and may be of any table.
+    pub fn for_migration(&self) -> Hold {
+        let hold = self.for_slow_write();
+        hold.with(|places, at| places[at].uses_all = true);
+        hold
+    }
+
     fn join(&self, tables: Vec<TableId>, state: State) -> Hold {
         let Line { places, count } = &mut *self.0.lock();
         *count += 1;
-        places.push(Place { number: *count, tables, state, waker: None });
+        places.push(Place { number: *count, tables, uses_all: false, state, waker: None });
         Hold { holds: self.clone(), number: *count }
     }
 

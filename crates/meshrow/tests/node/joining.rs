@@ -223,7 +223,7 @@ fn decrees_and_pruning_resume_after_a_disk_is_wiped_while_another_voter_reboots(
 fn a_fleet_of_two_whose_voter_is_wiped_says_that_it_needs_force() {
     let fleet = TestFleet::up(2, 1);
     fleet.run(Verb::Wipe { names: "n0".into(), wait: Some(Duration::ZERO) }).unwrap();
-    await_reason(&fleet.n(0), "--force");
+    await_reason(&fleet.n(0), "admit");
     await_warning(&fleet.n(1), "meshrow member retire n0 --force");
     fleet.n(1).post("/v1/members/n0/retire?force=true", "").ok();
     fleet.n(0).await_health();
@@ -237,7 +237,7 @@ fn half_of_the_voters_wiped_at_once_wait_for_force_and_then_all_come_back() {
     fleet.n(0).write("INSERT INTO items (id) VALUES (1)").ok();
     fleet.converge();
     fleet.run(Verb::Wipe { names: "n3,n4,n5".into(), wait: Some(Duration::ZERO) }).unwrap();
-    (3..6).for_each(|node| await_reason(&fleet.n(node), "--force"));
+    (3..6).for_each(|node| await_reason(&fleet.n(node), "admit"));
     await_warning(&fleet.n(0), "--force");
     fleet.n(1).write("INSERT INTO items (id) VALUES (2)").ok();
     fleet.n(0).post("/v1/members/n3/retire?force=true&gone=n4,n5", "").ok();

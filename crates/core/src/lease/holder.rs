@@ -15,6 +15,8 @@ pub const MAX_STEP: Micros = 250 * MILLI;
 const ABSENCE: Micros = 2 * SECOND;
 /// For this long after an absence, a renewal may be an old one, from an agent that has since died.
 const BACKLOG: Micros = 2 * SECOND;
+/// Peers do not all seem to go at once. This long after a cut is noticed, those that are left share it.
+const SETTLING: Micros = 2 * SECOND;
 
 /// A run's leases. Each start makes a new one, so timers are then full.
 #[derive(Debug)]
@@ -38,6 +40,8 @@ pub struct Holder {
     fears: (u64, u64),
     had_voters: bool,
     is_alone: bool,
+    /// When it will know whether it has peers on its side of the cut that it has noticed.
+    settles_at: Option<Micros>,
     running_neighbours: usize,
 }
 
@@ -63,6 +67,7 @@ impl Holder {
             fears: (1, 0),
             had_voters: false,
             is_alone: false,
+            settles_at: None,
             running_neighbours: 0,
         }
     }
@@ -185,8 +190,15 @@ impl Holder {
         let has_lost_voters = self.had_voters && !outlook.has_voters;
         let has_lost_touch = has_lost_region || has_lost_voters;
         let was_alone = std::mem::replace(&mut self.is_alone, outlook.is_alone);
-        if has_lost_touch || was_alone && !self.is_alone {
+        if has_lost_touch {
+            self.settles_at.get_or_insert(outlook.now + SETTLING);
+        }
+        let is_cut_off = self.settles_at.take_if(|at| *at <= outlook.now).is_some();
+        if is_cut_off && self.is_alone || was_alone && !self.is_alone {
             self.fear();
+        } else if is_cut_off {
+            // It awaits no agent, or one that is dead would hide the rest from this side at the heal.
+            self.fears.0 += 1;
         }
         (self.had_voters, self.running_neighbours) = (outlook.has_voters, running);
     }

@@ -203,10 +203,10 @@ fn known_issue_a_holder_that_is_cut_off_with_others_writes_though_no_client_does
     let mut holder = Holder::new(id.holder, 0);
     holder.grant(0, id, 60);
     holder.replaced(holder.fears());
-    for has_voters in [true, false] {
+    for (now, has_voters) in [(0, true), (SECOND, false), (3 * SECOND, false)] {
         let (has_voice, is_alone, region) = (true, false, (2, 2));
-        holder.observe(&Outlook { now: 0, has_voice, has_voters, is_alone, region, duty: None });
+        holder.observe(&Outlook { now, has_voice, has_voters, is_alone, region, duty: None });
         holder.renew(id);
-        assert_eq!(holder.wants_presence(true).is_some(), !has_voters);
+        assert_eq!(holder.wants_presence(true).is_some(), now == 3 * SECOND);
     }
 }

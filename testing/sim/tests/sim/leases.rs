@@ -129,13 +129,41 @@ fn an_agent_that_dies_while_its_machine_is_cut_off_does_not_come_back_at_the_hea
 }
 
 #[test]
-fn an_agent_that_is_not_heard_while_its_region_is_cut_off_does_not_come_back_at_the_heal() {
-    assert!(!comes_back(&[6, 7, 8], 10));
+fn a_dead_agent_hides_no_live_one_from_its_own_region_at_a_heal() {
+    let mut fleet = Fleet::new(meshrow_seeds::seed(0), 3).unwrap();
+    let [live, dying] = [(); 2].map(|()| fleet.spawn_with(6, 40, 10 * SECOND));
+    fleet.run(3 * SECOND).unwrap();
+    fleet.kill_agent(dying);
+    fleet.split_off(&[6, 7, 8]);
+    fleet.run(20 * SECOND).unwrap();
+    assert!(!fleet.serves(0, live));
+    fleet.heal();
+    for _ in 0..100 {
+        fleet.run(100 * MILLI).unwrap();
+        assert!(fleet.serves(7, live));
+    }
+}
+
+#[test]
+fn known_issue_an_agent_that_dies_early_in_a_cut_of_its_region_shows_at_the_heal_until_its_ttl() {
+    assert!(comes_back(&[6, 7, 8], 10));
 }
 
 #[test]
 fn known_issue_an_agent_that_dies_late_in_a_cut_of_its_region_shows_at_the_heal_until_its_ttl() {
     assert!(comes_back(&[6, 7, 8], 25));
+}
+
+#[test]
+fn known_issue_a_holder_that_is_alone_and_has_no_presence_row_writes_one_that_no_janitor_sees() {
+    use meshrow_core::lease::{Holder, LeaseId, Outlook};
+
+    let id = LeaseId { holder: meshrow_core::ids::MemberId(1), nonce: 1 };
+    let mut holder = Holder::new(id.holder, 0);
+    holder.grant(0, id, 60);
+    let (has_voice, has_voters, is_alone, region) = (true, false, true, (1, 3));
+    holder.observe(&Outlook { now: 0, has_voice, has_voters, is_alone, region, duty: None });
+    assert!(holder.wants_presence(false).is_some());
 }
 
 #[test]

@@ -78,6 +78,22 @@ fn a_token_ends_no_lease_whose_rows_it_may_not_write() {
     );
 }
 
+#[test]
+fn a_token_that_has_used_up_its_rate_still_ends_a_lease() {
+    let (node, _dir) = node_with_tokens();
+    let [ops, slow] = ["ops", "slow"].map(|it| As(&node.http, it));
+    let ddl =
+        "CREATE TABLE held (lease TEXT PRIMARY KEY REFERENCES meshrow_leases ON DELETE CASCADE)";
+    ops.post("/v1/migrations?timeout=60", json!([ddl])).ok();
+    let id = ops.post("/v1/leases", json!({ "ttl": 60 })).ok()["id"].as_str().unwrap().to_owned();
+    ops.write(&format!("INSERT INTO held VALUES ('{id}')")).ok();
+    slow.write(&format!("{} INSERT INTO health (id) SELECT i FROM n", numbers(900))).ok();
+    slow.write("DELETE FROM held").refused(429, "overloaded", "token slow");
+    let request = node.http.agent.delete(format!("{}/v1/leases/{id}", node.http.url));
+    Reply::of(request.header("Authorization", format!("Bearer slow{TAIL}")).call()).ok();
+    assert_eq!(ops.query("SELECT lease FROM held").rows(), names(&[]));
+}
+
 #[tokio::test]
 async fn the_postgres_port_takes_both_options_and_checks_leases() {
     let (node, _dir) = node_with_tokens();

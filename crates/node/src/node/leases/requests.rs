@@ -1,7 +1,6 @@
 //! Clients' requests to take, renew and end a lease.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use meshrow_api::{ApiError, Code, LeaseReply, WriteReply};
@@ -94,6 +93,7 @@ impl Node {
     }
 
     /// Holds a caller to the grants and limits that it would meet if it deleted the lease's rows itself.
+    /// Its rate delays only its later writes, since a service that stops must not stay routed.
     async fn charge_for_end(
         &self,
         tables: &Tables,
@@ -111,7 +111,9 @@ impl Node {
             rows += count;
         }
         caller.check_size(rows)?;
-        caller.charge(rows, &AtomicU64::new(0))
+        caller.check_current()?;
+        caller.owe(rows);
+        Ok(())
     }
 
     /// Gives nothing if no table has leases. A caller must be free to write one of those that have.

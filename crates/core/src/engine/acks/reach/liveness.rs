@@ -237,10 +237,13 @@ impl Liveness {
             if matches!(suspect.step, Step::Closed(then, _) if then != denials) {
                 suspect.step = Step::Due(now);
             }
-            let is_due = matches!(suspect.step, Step::Due(at) if at <= now);
             // Health may await a first verdict, which must not wait for peers that start more slowly.
-            let is_first = self.in_touch.is_some() && suspect.is_alive.is_none();
-            if is_due && takes_word || is_first && waiting.contains(&id) {
+            // After a boot of the fleet their word is often out of date, so they get a restart's time.
+            if self.in_touch.is_some() && suspect.is_alive.is_none() && waiting.contains(&id) {
+                let step = if takes_word { Step::Due(now + RESTART) } else { suspect.step };
+                suspect = Suspect { is_alive: Some(true), step };
+            }
+            if takes_word && matches!(suspect.step, Step::Due(at) if at <= now) {
                 suspect = Suspect { is_alive: Some(false), step: Step::Closed(denials, 0) };
             }
             self.suspects.insert(id, suspect);

@@ -8,6 +8,8 @@
 
 **Fix.** A follower also names the last transaction of each open origin. An upstream that has closed one of those earlier has a decree that the follower lacks, so it is not behind, and has given that side up. The follower then goes back, and says so. Our first idea was to look at the writes that it already names. Those leave out what is sealed, so the list was empty.
 
-While each side has retired the other, neither can tell which will be kept. A follower that changes its upstream then can go back in either direction, and counts each time.
+An independent test, run by a model, then showed a follower of the majority jump to the side that had used force, since that side has always retired the other. So a side that has ever used force no longer draws followers.
+
+**What remains.** If such a side is the one that is kept, the other's followers still need `meshrow follow rewind`.
 
 **Test.** `a_follower_of_one_side_of_a_fork_goes_back_once_the_other_has_retired_that_side`.

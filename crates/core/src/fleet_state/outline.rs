@@ -192,8 +192,9 @@ impl FleetState {
         let has_decrees = self.covers(&sealed) || self.has_forgotten(&sealed);
         // Then this copy has a decree that the follower lacks, so it is not merely behind. If it lacks
         // one of the follower's too, they have forked, and this side has retired a member of the other.
-        let has_cut_short =
-            runs.iter().any(|it| self.is_closed(it.origin) && !self.has_record_of(*it));
+        // A side that has used force has always done that, so there it proves nothing.
+        let has_cut_short = self.decreed.forced.0 == 0
+            && runs.iter().any(|it| self.is_closed(it.origin) && !self.has_record_of(*it));
         if has_decrees && lacking.peek().is_none() {
             Standing::Covers
         } else if (has_decrees || has_cut_short) && lacking.all(is_final) {

@@ -84,6 +84,10 @@ fn a_follower_of_one_side_of_a_fork_goes_back_once_the_other_has_retired_that_si
     retire(majority, ids[2]);
     seal(majority);
     assert_eq!(standing(&majority[0]), Standing::HasGivenUp);
+    // The side that used force never draws the other's followers.
+    let shown = majority[0].fleet_state.outline();
+    let standing = forced[0].fleet_state.standing(&shown.reach().unwrap(), &shown.runs());
+    assert_eq!(standing, Standing::Behind);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Replays the final order on one sequential database, and compares what clients saw.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshrow_core::term::Bundle;
 
@@ -17,9 +17,15 @@ impl World {
             let disk = &self.nodes[**voter].disk;
             disk.place() >= place || disk.file.iter().any(|it| **it == *bundle)
         };
-        // The earlier voters may have been seated again since.
-        let mut since = self.configs[made_in.min(self.configs.len() - 1)..].iter();
-        let is_safe = since.any(|it| 2 * it.voters.iter().filter(has_it).count() > it.voters.len());
+        let is_saved_by = |it: &[usize]| 2 * it.iter().filter(has_it).count() > it.len();
+        let since = &self.configs[made_in.min(self.configs.len() - 1)..];
+        // Of later voters, only the term's own acceptors can have committed it, if they were seated again.
+        let term = self.decrees.values().map(|it| &it.term).filter(|it| it.id == bundle.term());
+        let acceptors = term.flat_map(|it| &it.acceptors).map(|it| it.member.0 as usize);
+        let acceptors = BTreeSet::from_iter(acceptors);
+        let are_acceptors = |it: &[usize]| BTreeSet::from_iter(it.iter().copied()) == acceptors;
+        let is_safe = is_saved_by(&since[0].voters)
+            || since[1..].iter().any(|it| are_acceptors(&it.voters) && is_saved_by(&it.voters));
         let is_excused = !self.has_decrees || self.faults.was_spoilt;
         self.require(is_safe || is_excused, "a minority of the voters has committed a bundle");
     }

@@ -20,8 +20,11 @@ const ALONE_WITHIN: Micros = 8 * SECOND;
 
 /// What a starting node must reach before it answers.
 pub struct Startup {
-    /// What every peer that has answered clients since this node started held at the time.
+    /// What every peer that has answered clients since this node started, or has waited only for saved claims,
+    /// held at the time.
     floor: Option<Holdings>,
+    /// It has waited only for saved claims.
+    has_awaited_claims: bool,
     /// No fault has kept it from such a peer.
     pub undisturbed: bool,
     /// Its member had caught up and started before this run.
@@ -50,7 +53,8 @@ impl World {
     }
 
     pub(super) fn startup(&self, host: Host) -> Startup {
-        let ready = self.hosts().filter(|host| self.state(*host) == Some(State::Ready));
+        let is_ready = |host: Host| self.state(host) == Some(State::Ready);
+        let ready = self.hosts().filter(|host| is_ready(*host) || self.awaits_claims(*host));
         let floor = ready.map(|host| self.held(host)).reduce(|mut floor, held| {
             intersect(&mut floor, &held);
             floor
@@ -63,6 +67,7 @@ impl World {
             is_assured: self.is_assured(host),
             undisturbed: floor.is_some(),
             floor,
+            has_awaited_claims: false,
             heard_at: self.now(),
             senders: BTreeSet::new(),
             vouchers: Vouchers::default(),
@@ -106,6 +111,24 @@ impl World {
         }
     }
 
+    pub(super) fn awaits_claims(&self, host: Host) -> bool {
+        self.machines[host].run.as_ref().is_some_and(|it| it.engine.awaits_claims())
+    }
+
+    /// A node that waits for saved claims answers no client, but others may catch up from it.
+    pub(super) fn note_wait_for_claims(&mut self, host: Host) {
+        if !self.awaits_claims(host)
+            || std::mem::replace(&mut self.run_mut(host).startup.has_awaited_claims, true)
+        {
+            return;
+        }
+        let held = self.held(host);
+        let peers = self.machines.iter_mut().enumerate().filter(|(peer, _)| *peer != host);
+        for run in peers.filter_map(|(_, machine)| machine.run.as_mut()) {
+            intersect(run.startup.floor.get_or_insert_with(|| held.clone()), &held);
+        }
+    }
+
     fn on_ready(&mut self, host: Host, alone: bool) {
         let held = self.held(host);
         if let Some(mut floor) = self.run_mut(host).startup.floor.take() {
@@ -113,8 +136,6 @@ impl World {
             self.run_mut(host).startup.floor = Some(floor);
         }
         let has_moved = self.history.moves().any(|it| it.member == self.disk(host).member);
-        let mut runs = self.machines.iter().filter_map(|it| it.run.as_ref());
-        let has_closed_peer = runs.any(|it| it.engine.awaits_claims());
         let startup = &self.run_mut(host).startup;
         let stale = match &startup.floor {
             // A disk that looks intact may serve without its peers when it cannot reach them.
@@ -122,8 +143,6 @@ impl World {
             Some(floor) => lacking(&held, floor),
             // Voters that are all starting can pass a move.
             None if has_moved => None,
-            // A peer that waits for saved claims runs, though it answers no client.
-            None if has_closed_peer => None,
             None => Some("no peer has been running".to_owned()),
         };
         let owed =

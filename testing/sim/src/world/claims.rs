@@ -23,7 +23,7 @@ const KEYS: i64 = 3;
 
 #[derive(Debug, Default)]
 pub struct Claims {
-    /// No disk is lost in this history, so only force excuses the loss of a claim.
+    /// No disk is lost in this history, so nothing excuses the loss of a claim.
     pub are_all_kept: bool,
     /// Makes each bundle that has rows this many bytes longer.
     pub padding: usize,
@@ -118,7 +118,7 @@ impl World {
         let acceptors = held.term().map_or(&[][..], |it| &it.acceptors);
         let is_lost = |id| self.living().into_iter().all(|it| self.disk(it).member != id);
         let lost = Vec::from_iter(acceptors.iter().map(|it| it.member).filter(|id| is_lost(*id)));
-        self.machines[host].run.as_ref().is_some_and(|it| it.engine.awaits_claims())
+        self.awaits_claims(host)
             && (lost.iter().any(|id| !held.has_left(*id)) || 2 * lost.len() > acceptors.len())
     }
 
@@ -209,8 +209,7 @@ impl World {
     /// The manual lets claims be lost only with most of the voters, or by force.
     fn may_lose_claims(&self) -> bool {
         let is_cut = |it: &Decree| matches!(it, Decree::Term(it) if it.is_census);
-        let is_forced = |it: Host| self.disk(it).fleet_state.lineage().0 > 0;
-        (!self.history.claims.are_all_kept || self.living().into_iter().any(is_forced))
+        !self.history.claims.are_all_kept
             && (self.history.is_beyond_model
                 || !self.history.forks.is_empty()
                 || self.history.decrees.values().any(|it| is_cut(&it.decree)))

@@ -251,6 +251,7 @@ impl World {
         {
             self.perform(host, action);
         }
+        self.note_wait_for_claims(host);
         let now = self.now();
         let Some(run) = &mut self.machines[host].run else { return };
         let due = run.started.saturating_add(run.engine.deadline()).max(now + 1);

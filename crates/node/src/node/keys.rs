@@ -170,10 +170,8 @@ impl Node {
 fn matters(why: Unjudged, made: Option<Micros>, way: Way, fleet_state: &FleetState) -> bool {
     match made {
         // Only a schema change makes the same statements take another way.
-        Some(made) if matches!(why, Unjudged::Booted | Unjudged::Lost(_) | Unjudged::TooOld) => {
-            // A fleet that was founded from a backup has had none, but the key may be the old fleet's.
-            let changed = fleet_state.schema_stamp().time;
-            changed == 0 || made <= changed + AGREEMENT
+        Some(made) if why == Unjudged::Booted => {
+            made <= fleet_state.schema_stamp().time + AGREEMENT
         }
         Some(_) => true,
         None => way == Way::Migration && fleet_state.next_key_to_go().is_some(),

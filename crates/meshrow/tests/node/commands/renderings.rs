@@ -197,6 +197,7 @@ fn a_file_keeps_its_access_list_and_gets_none_from_its_folder() {
 }
 
 #[test]
+#[ignore = "needs the program mount"]
 fn no_file_changes_if_one_is_a_mount_of_its_own() {
     let fleet = TestFleet::up(1, 1);
     let desk = Desk::at(&fleet.n(0));

@@ -1,10 +1,10 @@
 # What the fixes after 0.6.0 cost
 
-**In short.** From 600 clients, claims still run at three times etcd's rate. Compare-and-sets are about 7% slower, and one-row writes from 128 clients 15%. Small writes do better in a burst. **In one run of three they were up to 0.9 s late beside large work,** where 0.6.0 stayed within 0.15 s. None of these changes is traced.
+**In short.** From 600 clients, claims still run at three times etcd's rate. Compare-and-sets are about 7% slower, and one-row writes from 128 clients 15%. Small writes do better in a burst. **In one run of three they were up to 0.9 s late beside large work,** where 0.6.0 stayed within 0.15 s. [That run's seed](#the-slow-runs-seed-again) did not repeat it on a quiet host. None of these changes is traced.
 
 ## Method
 
-0.6.0 (3c833375) and commit 1f96b434 ran in turn, three times each and without a warm-up, on 32 AMD EPYC cores that ran nothing else. Both were release builds, each under its own driver. Fixes after that commit are not timed. Each run took three steps:
+0.6.0 (3c833375) and commit 1f96b434 ran in turn, three times each and without a warm-up, on 32 AMD EPYC cores that ran nothing else. Both were release builds, each under its own driver. Fixes after that commit are timed only in the last section. Each run took three steps:
 
 1. The benchmark `claims`, with `--skip lag,crashes` and Debian's etcd 3.4: three nodes on a disk, with no delay between them.
 2. `one_row` of [`experiments/release/run`](../experiments/release/run), which writes for only a second at each count of clients.
@@ -51,4 +51,21 @@ With 128 clients, the share of PostgreSQL's rate went from 0.61, 0.65 and 0.61 t
 | The delete's | 3.7, 3.5, 3.9 | 3.0, 3.2, 4.2 |
 | The most memory of a node, MB | 245, 207, 213 | 158, 152, 160 |
 
-**The last run misses the target of 250 ms in three phases.** Its acknowledgements were slow, while reads stayed quick and the host's waits were small. Slow syncs of the disk would look like that, but so would a writer that waits for large work. We recorded no times of syncs, and did not repeat the run, so we cannot say which it was. Run seed 58142 again with those times first.
+**The last run misses the target of 250 ms in three phases.** Its acknowledgements were slow, while reads stayed quick and the host's waits were small. Slow syncs of the disk would look like that, but so would a writer that waits for large work. We recorded no times of syncs in that run, so we cannot say which it was.
+
+## The slow run's seed again
+
+0.6.0 and the later commit 1678fc7b ran the bad hour in turn, three times each, with `SEED=58142`, `ROWS=2M` and `PHASES=calm,backfill,delete,index`. Beside each run, a loop timed a write of 4 KiB and its `fdatasync` on the same file system every 50 ms. Every run passed its checks.
+
+| Run | Waits for the host, s | Small writes' p99 lag in calm, update, delete and index, ms | Longest acknowledgement in each, ms | The loop's p99 and longest, ms |
+|---|---|---|---|---|
+| 0.6.0, first | 0.1 | 118, 133, 125, 135 | 9, 37, 56, 58 | 80, 186 |
+| Fixed, first | 0.2 | 118, 136, 121, 120 | 6, 88, 58, 28 | 78, 213 |
+| 0.6.0, second | **1,388** | 443, 4,101, 6,180, 3,812 | 460, 1,016, 3,150, 886 | 62, 220 |
+| Fixed, second | **824** | 378, 527, 6,850, 4,479 | 457, 280, 466, 437 | 47, 311 |
+| 0.6.0, third | **44** | 122, 163, 147, 282 | 13, 100, 126, 117 | 104, 381 |
+| Fixed, third | **13** | 120, 232, 166, 249 | 12, 114, 107, 239 | 122, 415 |
+
+**Only the first pair had a quiet host, and there the two commits are alike.** So the seed alone does not make 1678fc7b slow. In the other pairs the host withheld the processors, and reads slowed too, unlike in the slow run: their p99 reached 52 s and 28 s in the second pair, and 46 and 47 ms in the third. Those pairs cannot compare the commits.
+
+**The cause is still unknown.** One quiet run cannot rule out a rare stall in the code, and these runs had another commit and no burst before the update. The disk can hold a sync for 0.2 to 0.4 s beside either commit. But the loop also covered each run's setup and checks, where its longest syncs fell, and it saw none near 0.9 s.

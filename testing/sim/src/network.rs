@@ -91,6 +91,8 @@ pub struct Network {
     pub carried: BTreeMap<Host, usize>,
     /// The bytes that have been sent into cuts, where a real transport would queue them.
     pub sent_into_cuts: usize,
+    /// When set, each host and each other that it sends to are kept here, even across a cut.
+    pub dials: Option<BTreeSet<(Host, Host)>>,
     /// The last arrival on each connection. Its order must not leak into a run.
     last_arrival: HashMap<(Host, Host, u8), Micros>,
 }
@@ -108,6 +110,7 @@ impl Network {
             shared: Vec::new(),
             carried: BTreeMap::new(),
             sent_into_cuts: 0,
+            dials: None,
             last_arrival: HashMap::new(),
         }
     }
@@ -202,6 +205,9 @@ impl Network {
     /// Decides the fate of a frame that would arrive at `due` on an idle link. Frames on one lane
     /// of one link keep their order, as on TCP, unless the weather reorders them.
     pub fn route(&mut self, from: Host, to: Host, lane: u8, due: Micros) -> Fate {
+        if let Some(dials) = &mut self.dials {
+            dials.insert((from, to));
+        }
         if self.is_cut(from, to) {
             return Fate::Cut;
         }

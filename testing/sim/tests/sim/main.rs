@@ -34,6 +34,7 @@ mod reunions;
 mod seats;
 mod seeds;
 mod silence;
+mod sizes;
 mod spread;
 mod stage;
 mod stops;

@@ -17,6 +17,20 @@ No evidence can be enough, since [two histories leave the same disks](limits-of-
 Two nodes with the same schema and prune point hold the same writes up to that point. A row's versions name every later write that shaped it. So if the versions are equal and the rows are not, one is damaged, whatever else is in flight.
 Each side reads the row and its versions together on its writer. A busy row is compared by [laying this node's newer updates over the peer's](bugs/audit_overlooks_busy_rows.md). No timeout ever counts as a difference.
 
+## Whom to compare with
+
+A difference is found only by a pair from both sides, and [at first no such pair had to exist](bugs/audit_stays_within_one_side.md).
+
+| Option | Verdict |
+|---|---|
+| Keep a random peer of the region for ten minutes | Built first. Two pairs of four nodes keep to themselves in one draw of 81, and regions always do |
+| A random member for each pass | It ends only by luck. With small tables each node would dial every few seconds, mostly across regions |
+| Compare with the neighbours in the overlay | Nothing promises that those links connect the members that are ready |
+| **The next member on a ring, ordered by region and address** | Chosen. It crosses between any two sides in one pass. It costs the same one link a member, and one of each region's now leaves it |
+
+A silent member is passed over only until the pass ends. So a node whose next member is down spends 5 s of each pass on that one. After three silences it draws at random, since a whole region may be down.
+A node leaves out a peer that it has outnumbered, for that table and for ten minutes, or it would take a census at each range.
+
 ## Counting
 
 The old panel had seven seats. With 40% of a fleet damaged, a random sample of that size leaves 29% of the sound nodes tied or outnumbered. So a census asks every member, about as few as four rows in a large fleet. It happens only after a proven difference.

@@ -131,6 +131,31 @@ fn both_halves_refuse_the_table() {
 }
 
 #[test]
+fn halves_that_have_compared_only_among_themselves_refuse_the_table_once_they_meet() {
+    let fleet = TestFleet::up_with(4, 1, &["--trust-disk"]);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 1)").ok();
+    fleet.converge();
+    fleet.all().iter().for_each(await_seal);
+    fleet.partition("n2,n3").unwrap();
+    damage(&fleet, &[2, 3], WRONG);
+    // Meanwhile each finds the one peer that answers it.
+    assert_none_refuses(&fleet.all());
+    fleet.heal().unwrap();
+    await_refusals(&fleet, &[0, 1, 2, 3]);
+}
+
+#[test]
+fn damage_that_a_whole_region_shares_is_found() {
+    let fleet = TestFleet::up(8, 2);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 1)").ok();
+    fleet.converge();
+    let nodes = fleet.nodes().unwrap();
+    let region = Vec::from_iter((0..8).filter(|at| nodes[*at].region != nodes[0].region));
+    damage(&fleet, &region, WRONG);
+    await_refusals(&fleet, &Vec::from_iter(0..8));
+}
+
+#[test]
 fn most_nodes_with_one_wrong_row_overwrite_nothing_and_the_right_node_can_be_chosen() {
     assert_sides(5, &[1, 2, 3, 4], &[0]);
 }

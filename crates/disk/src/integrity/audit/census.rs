@@ -51,6 +51,10 @@ impl Count {
         self.is_majority() || 2 * self.against >= self.members
     }
 
+    fn wins(self) -> bool {
+        self.with > self.against + self.unknown
+    }
+
     /// The silent do not count, or damage would be served for as long as a cut lasts.
     fn loses(self) -> bool {
         self.against >= self.with + self.unknown
@@ -84,6 +88,12 @@ impl Census {
     fn worst(&self) -> Option<(&Sides, Count)> {
         let counted = self.rows.iter().map(|row| (row, self.count(row)));
         counted.filter(|it| it.1.loses()).max_by_key(|it| it.1.against - it.1.with)
+    }
+
+    /// Those that differ from this node on a row on which no late answer could make it lose.
+    pub(super) fn outnumbered(&self) -> impl Iterator<Item = Address> {
+        let won = self.rows.iter().filter(|row| self.count(row).wins());
+        won.flat_map(|row| &row.agrees).filter(|it| !*it.1).map(|it| *it.0)
     }
 
     fn note(&mut self, peer: Address, theirs: &[Shown], own: &[Shown]) {
@@ -179,7 +189,8 @@ impl Audit<'_> {
         subject: Subject,
         mut keys: Vec<Key>,
     ) -> Result<Option<Census>, Error> {
-        let mut open = Vec::from_iter(self.other_members().into_iter().map(|it| it.0));
+        let mut open = self.other_members();
+        fastrand::shuffle(&mut open);
         let (members, began) = (open.len() + 1, Instant::now());
         keys.truncate(LEAST_KEYS.max(MAX_KEYS / members));
         let rows = keys.iter().map(|key| Sides { key: key.clone(), ..Sides::default() }).collect();

@@ -9,6 +9,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `peers` | Whom it compares with |
 //! | `compare`, `shown` | Proving that a row differs from a peer's |
 //! | `census` | Counting the sides |
 //! | `refusals` | The tables that this node refuses |
@@ -20,11 +21,12 @@ pub(crate) mod choice;
 pub(crate) mod compare;
 mod displaced;
 pub(crate) mod message;
+mod peers;
 mod place;
 pub mod refusals;
 pub(crate) mod shown;
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
@@ -37,6 +39,7 @@ use meshrow_store::{Bound, Readers};
 
 pub use self::choice::{Order, Outcome};
 use self::message::{Answer, Key, MAX_KEYS, Message, Question, Subject};
+use self::peers::Peers;
 use self::place::Place;
 use crate::{Error, Run};
 
@@ -47,8 +50,6 @@ const REST: Duration = Duration::from_secs(2);
 const SHORT_REST: Duration = Duration::from_millis(20);
 /// In a hurry it rests this many times as long as the range took.
 const QUICK_REST: u32 = 2;
-/// The next pass is with another peer after this long, since two may share their damage.
-const KEEP_PEER: Duration = Duration::from_secs(600);
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 /// After this many peers in a row do not answer, the list is drawn up again.
 const MAX_SILENCES: u32 = 32;
@@ -63,11 +64,7 @@ struct Audit<'a> {
     run: &'a Run,
     inputs: Receiver<Input>,
     readers: Readers,
-    /// The other members, those of this region first. The first is kept while it answers and agrees.
-    peers: Vec<Address>,
-    kept_since: Instant,
-    /// The last pass's peer, if the next needs another.
-    spent: Option<Address>,
+    peers: Peers,
     stopped: bool,
     place: Place,
     /// When the sides were last counted again for the tables that it refuses.
@@ -85,9 +82,7 @@ pub fn run(run: &Run, inputs: Receiver<Input>) {
         run,
         inputs,
         readers: Readers::open(&run.shared.db_path),
-        peers: Vec::new(),
-        kept_since: Instant::now(),
-        spent: None,
+        peers: Peers::default(),
         stopped: false,
         place: Place::load(&run.shared.db_path, has_tables),
         recounted: Instant::now(),
@@ -130,7 +125,7 @@ impl Audit<'_> {
 
     /// Goes on from its place to the end of the last table, unless something stops it.
     fn pass(&mut self) -> Result<(), Error> {
-        self.choose_peers();
+        self.peers.begin_pass(self.other_members(), self.place.is_second_opinion());
         let mut silences = 0;
         while self.is_active() && silences <= MAX_SILENCES {
             let catalog = self.catalog()?;
@@ -140,7 +135,7 @@ impl Audit<'_> {
             }
             self.heed_missing_rows();
             let Some((table, after)) = self.place.next(&catalog) else {
-                self.end_pass();
+                self.place.end_pass();
                 break;
             };
             let (subject, began) = (Subject::of(&catalog, table.id), Instant::now());
@@ -149,7 +144,7 @@ impl Audit<'_> {
             let rest = match until.inspect_err(|_| self.place.advance(Bound::new()))? {
                 None => {
                     silences += 1;
-                    self.peers.rotate_left(1);
+                    self.peers.pass_over(subject.table);
                     REST
                 }
                 Some(until) => {
@@ -166,10 +161,10 @@ impl Audit<'_> {
 
     /// Gives the range's end, or `None` if it cannot be compared with this peer's now.
     fn check_range(&mut self, subject: Subject, after: &Bound) -> Result<Option<Bound>, Error> {
-        if self.run.shared.refusals.lock().has(subject.table) {
+        let is_refused = self.run.shared.refusals.lock().has(subject.table);
+        let Some(peer) = self.peers.next_for(subject.table).filter(|_| !is_refused) else {
             return Ok(Some(Bound::new()));
-        }
-        let peer = self.peers[0];
+        };
         let Some((until, mut keys)) = self.unequal_rows(peer, subject, after)? else {
             return Ok(None);
         };
@@ -185,16 +180,8 @@ impl Audit<'_> {
         self.place.hurry();
         let Some(census) = self.judge(subject, keys)? else { return Ok(None) };
         self.warn_others(subject, &census);
-        // With this peer, each range might need a census.
-        self.peers.rotate_left(1);
+        self.peers.leave_out(subject.table, census.outnumbered());
         Ok(Some(until))
-    }
-
-    fn end_pass(&mut self) {
-        if self.place.is_quick() || self.kept_since.elapsed() >= KEEP_PEER {
-            (self.spent, self.kept_since) = (Some(self.peers[0]), Instant::now());
-        }
-        self.place.end_pass();
     }
 
     /// The writer can see some damage without any peer.
@@ -206,23 +193,10 @@ impl Audit<'_> {
         }
     }
 
-    fn choose_peers(&mut self) {
-        let (kept, spent) = (self.peers.first().copied(), self.spent.take());
-        let mut others = self.other_members();
-        others.sort_by_key(|&(peer, is_far)| (Some(peer) == spent, is_far, Some(peer) != kept));
-        self.peers = others.into_iter().map(|(peer, _)| peer).collect();
-    }
-
-    /// Their addresses in random order, each once, and whether they are in another region.
-    fn other_members(&self) -> Vec<(Address, bool)> {
+    fn other_members(&self) -> Vec<Address> {
         let fleet_state = &self.run.shared.committed.lock().fleet_state;
         let Some(me) = fleet_state.member(self.run.member) else { return Vec::new() };
-        let (me, mut seen) = (&me.member_info, HashSet::from([me.member_info.address]));
-        let others = fleet_state.members().map(|(_, it)| &it.member_info);
-        let others = others.filter(|it| seen.insert(it.address));
-        let mut others = Vec::from_iter(others.map(|it| (it.address, it.region != me.region)));
-        fastrand::shuffle(&mut others);
-        others
+        peers::ring_after(&me.member_info, fleet_state.members().map(|it| &it.1.member_info))
     }
 
     fn ask(&mut self, peer: Address, subject: Subject, question: Question) -> Option<Answer> {

@@ -53,6 +53,11 @@ impl Place {
         self.now.quick_passes > 0
     }
 
+    /// Whether this is a hurry's last pass.
+    pub fn is_second_opinion(&self) -> bool {
+        self.now.quick_passes == 1
+    }
+
     /// The table to compare next, and the key after which to begin. Gives `None` at the end of a pass.
     pub fn next<'c>(&mut self, catalog: &'c Catalog) -> Option<(&'c Table, Bound)> {
         if self.is_at_start() {

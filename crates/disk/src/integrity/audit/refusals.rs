@@ -119,7 +119,8 @@ impl Audit<'_> {
         self.run.ask(ShowFile)
     }
 
-    pub(super) fn accept(&self, table: TableId) -> Result<(), Error> {
+    pub(super) fn accept(&mut self, table: TableId) -> Result<(), Error> {
+        self.peers.take_back(table);
         let (catalog, mut refusals) = (self.catalog()?, self.run.shared.refusals.lock());
         refusals.fit_to(&catalog);
         if let Some(name) = refusals.names.get(&table) {

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::clocks::Clocks;
 use super::directory::Directory;
+use super::far_links::FarLinks;
 use super::rumours::Rumours;
 use super::{Conduct, Message, Outbox, Peer, Ping, Pong, Setting, smooth};
 use crate::ids::{Address, MILLI, Micros, SECOND};
@@ -34,6 +35,9 @@ const ACCUSATION_GAP: Micros = 30 * SECOND;
 /// left to its own region for this long.
 const EXCUSE: Micros = 10 * SECOND;
 
+/// For so long after two nodes knew the same rumours, they swap only those that have changed since.
+const AGREEMENT: Micros = 20 * SECOND;
+
 /// Most starts take less, and so the fleet hears nothing of them.
 const BRIEF_WAIT: Micros = SECOND;
 
@@ -50,12 +54,18 @@ struct Contact {
     was_chosen: bool,
     chose_me: Option<Micros>,
     round_trip: Option<Micros>,
+    /// When it last knew the same rumours as this node.
+    agreed: Option<Micros>,
     has_thin_link: bool,
 }
 
 impl Contact {
     fn is_confirmed(&self, now: Micros) -> bool {
         self.failed.is_none() && within(self.answered, MEMORY, now)
+    }
+
+    fn silent_since(&self) -> Option<Micros> {
+        self.waiting_since.or(self.failed)
     }
 }
 
@@ -67,6 +77,7 @@ pub struct Members {
     has_roster: bool,
     pub directory: Directory,
     pub clocks: Clocks,
+    pub far_links: FarLinks,
     seeds: Vec<Address>,
     contacts: BTreeMap<Address, Contact>,
     chosen: BTreeSet<Address>,
@@ -93,6 +104,7 @@ impl Members {
             has_roster: false,
             directory: Directory::new(me, region),
             clocks: Clocks::default(),
+            far_links: FarLinks::default(),
             seeds: Vec::new(),
             contacts: BTreeMap::new(),
             chosen: BTreeSet::new(),
@@ -220,7 +232,14 @@ impl Members {
             self.clocks.read_peer(now, from, pong.clock, sample);
             self.clocks.note_machine(from, pong.setting.machine);
         }
+        if self.is_far(from) && self.far_links.on_answer(pong.sent, now) {
+            // Their silence was this node's own fault.
+            let (directory, home) = (&self.directory, Some(self.directory.region()));
+            self.contacts.retain(|addr, _| *addr == from || directory.region_of(*addr) == home);
+        }
         let contact = self.contacts.entry(from).or_default();
+        let (agrees, agreed) = (pong.rumours == self.rumours.digest(), contact.agreed);
+        contact.agreed = if agrees { Some(pong.sent) } else { agreed };
         contact.round_trip = Some(smooth(contact.round_trip, sample));
         (contact.answered, contact.has_thin_link) = (Some(now), pong.setting.has_thin_link);
         (contact.waiting_since, contact.accused) = (None, None);
@@ -233,16 +252,24 @@ impl Members {
         if news {
             self.hurry();
         }
-        if pong.rumours != self.rumours.digest() && self.chosen.contains(&from) {
-            out.push((from, Message::Rumours { counts: self.rumours.beyond(&[]), answer: true }));
+        if !agrees && self.chosen.contains(&from) {
+            let since = agreed.filter(|at| now < at + AGREEMENT);
+            let counts = self.rumours.beyond(&[], since.unwrap_or(0));
+            // The message takes a while, and the peer counts back from its arrival.
+            let within = since.map(|at| now - at + ROUND);
+            out.push((from, Message::Rumours { counts, answer: true, within }));
         }
     }
 
     /// Merges a peer's rumours, and returns those that it lacks.
-    pub fn on_rumours(&mut self, counts: &[(Address, u32)]) -> Vec<(Address, u32)> {
+    pub fn on_rumours(
+        &mut self,
+        counts: &[(Address, u32)],
+        within: Option<Micros>,
+    ) -> Vec<(Address, u32)> {
         self.rumours.merge(self.now, &self.directory, counts);
         self.declare();
-        self.rumours.beyond(counts)
+        self.rumours.beyond(counts, within.map_or(0, |it| self.now.saturating_sub(it)))
     }
 
     pub fn tick(&mut self, now: Micros, out: &mut Outbox) {
@@ -253,6 +280,7 @@ impl Members {
         self.directory.expire_guests(now);
         self.declare();
         self.judge(now - self.next_round);
+        self.check_far_links(out);
         let mut retries = self.choose();
         let contacts = &self.contacts;
         retries.sort_by_key(|addr| contacts.get(addr).and_then(|contact| contact.pinged));
@@ -276,9 +304,10 @@ impl Members {
             Some(contact) if contact.is_confirmed(self.now) => true,
             _ => {
                 self.connected.is_some()
-                    && self.directory.peer_count() > SMALL_FLEET
+                    && !self.is_small()
                     && self.directory.is_member(addr)
                     && !self.rumours.is_down(addr)
+                    && !(self.far_links.is_cut_off() && self.is_far(addr))
             }
         }
     }
@@ -297,6 +326,16 @@ impl Members {
 
     pub fn has_thin_link(&self, addr: Address) -> bool {
         self.contacts.get(&addr).is_some_and(|contact| contact.has_thin_link)
+    }
+
+    pub fn is_small(&self) -> bool {
+        self.directory.peer_count() <= SMALL_FLEET
+    }
+
+    /// Whether it is a member in another region.
+    fn is_far(&self, addr: Address) -> bool {
+        self.directory.is_member(addr)
+            && self.directory.region_of(addr) != Some(self.directory.region())
     }
 
     fn has_failed(&self, addr: Address) -> bool {
@@ -380,24 +419,46 @@ impl Members {
         // A node that was cut off itself has learned nothing about the others.
         let Some(connected) = self.connected else { return };
         self.full_links.retain(|_, said| now < *said + EXCUSE);
+        self.far_links.review(now, &self.rumours);
+        let is_small = self.is_small();
         for (addr, contact) in &mut self.contacts {
             let sure = |failed| failed > connected || now > connected + 2 * MEMORY;
             // Nodes check a rumour, and those that cannot reach the peer must not start the next one.
             let is_echo =
                 !contact.was_chosen && within(self.rumours.changed(*addr), ACCUSATION_GAP, now);
             let region = self.directory.region_of(*addr);
+            let is_far = region != Some(self.directory.region());
+            let may_be_own_fault = is_far
+                && !is_small
+                && contact.silent_since().is_some_and(|it| !self.far_links.may_accuse(it));
             let is_excused = within(contact.failed, EXCUSE, now)
-                && (contact.has_thin_link && region != Some(self.directory.region())
+                && (contact.has_thin_link && is_far
                     || region.is_some_and(|it| self.full_links.contains_key(&**it)));
             if contact.failed.is_some_and(sure)
                 && !is_excused
+                && !may_be_own_fault
                 && !is_echo
                 && !within(contact.accused, ACCUSATION_GAP, now)
                 && self.directory.is_member(*addr)
             {
                 contact.accused = Some(now);
+                if is_far && !self.rumours.is_down(*addr) {
+                    self.far_links.on_accusation(now, *addr);
+                }
                 self.rumours.accuse(now, *addr);
             }
+        }
+    }
+
+    /// Pings a landmark while some far peer is silent, and no other has answered since.
+    fn check_far_links(&mut self, out: &mut Outbox) {
+        let (now, is_small) = (self.now, self.is_small());
+        let far = self.contacts.iter().filter(|(addr, _)| !is_small && self.is_far(**addr));
+        let silences = far.filter_map(|(_, contact)| contact.silent_since());
+        let Some(since) = silences.filter(|since| now >= since + OVERDUE).max() else { return };
+        let failed = |addr| self.contacts.get(&addr).is_some_and(|it| it.failed.is_some());
+        if let Some(landmark) = self.far_links.check(now, since, failed, &mut self.rng) {
+            self.ping(landmark, out);
         }
     }
 
@@ -411,7 +472,7 @@ impl Members {
             });
             chosen.extend(answering.take(count));
         };
-        let small = self.directory.peer_count() <= SMALL_FLEET;
+        let small = self.is_small();
         take(&mut self.directory.locals(), 1);
         take(&mut self.directory.peers().map(|p| p.0), if small { SMALL_FLEET } else { 1 });
         if self.connected.is_none() {

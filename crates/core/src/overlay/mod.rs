@@ -11,6 +11,7 @@
 
 mod clocks;
 mod directory;
+mod far_links;
 mod members;
 mod push;
 mod rumours;
@@ -45,6 +46,10 @@ pub enum Message {
     Rumours {
         counts: Vec<(Address, u32)>,
         answer: bool,
+        /// They are only those that changed within so long, and so should the answer's be. Version
+        /// 0.6.0 ignores this. It must end its frame, since `None` is left out.
+        #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "if_present")]
+        within: Option<Micros>,
     },
 }
 
@@ -201,6 +206,12 @@ impl Overlay {
         self.members.set_voice(now, has_voice, all_declare);
     }
 
+    /// Names the far peers by which to tell whether this node's own far links work, and says whether it
+    /// is in touch with the voters. Without any, it accuses every peer that fails.
+    pub fn set_bearings(&mut self, landmarks: Vec<Address>, is_in_touch: bool) {
+        self.members.far_links.set_bearings(landmarks, is_in_touch);
+    }
+
     /// How long this node usually takes to commit what is pushed. Its region's tick follows that.
     pub fn set_commit_time(&mut self, time: Micros) {
         self.push.set_commit_time(time);
@@ -245,10 +256,10 @@ impl Overlay {
                 self.push.on_pong(from);
                 self.members.on_pong(from, pong, &mut self.out);
             }
-            Message::Rumours { counts, answer } => {
-                let counts = self.members.on_rumours(&counts);
+            Message::Rumours { counts, answer, within } => {
+                let counts = self.members.on_rumours(&counts, within);
                 if answer && !counts.is_empty() {
-                    self.out.push((from, Message::Rumours { counts, answer: false }));
+                    self.out.push((from, Message::Rumours { counts, answer: false, within: None }));
                 }
             }
         }

@@ -51,10 +51,11 @@ impl Rumours {
         self.digest
     }
 
-    /// What a peer lacks that knows `theirs`.
-    pub fn beyond(&self, theirs: &[(Address, u32)]) -> Vec<(Address, u32)> {
+    /// What a peer lacks that knows `theirs`, and knew the same as this node at `since`.
+    pub fn beyond(&self, theirs: &[(Address, u32)], since: Micros) -> Vec<(Address, u32)> {
         let theirs: BTreeMap<_, _> = theirs.iter().copied().collect();
-        let ours = self.counts.iter().map(|(addr, count)| (*addr, *count));
+        let changed = self.changed.iter().filter(|(_, at)| **at >= since);
+        let ours = changed.map(|(addr, _)| (*addr, self.count(*addr)));
         ours.filter(|(addr, count)| theirs.get(addr).is_none_or(|known| known < count)).collect()
     }
 

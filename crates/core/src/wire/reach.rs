@@ -29,6 +29,13 @@ pub enum Duty {
     Gatherer,
 }
 
+/// The upper half of the ticket of a roll call that comes before a retirement.
+pub const TO_RETIRE: u64 = 0x7265_7469;
+
+pub fn is_to_retire(ticket: u64) -> bool {
+    ticket >> 32 == TO_RETIRE
+}
+
 /// A wait's ticket and token. The position stays encoded, since it is sent many times.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subject {
@@ -41,6 +48,11 @@ impl Subject {
     pub fn new(ticket: u64, token: &Token) -> Self {
         let found = token.found.as_ref().map(|found| found.encode().into());
         Self { ticket, write: token.write, found }
+    }
+
+    /// Whether any member that serves holds it, and no other.
+    pub fn asks_who_serves(&self) -> bool {
+        self.write.is_none() && self.found.is_none() && !is_to_retire(self.ticket)
     }
 
     pub fn token(&self) -> Option<Token> {

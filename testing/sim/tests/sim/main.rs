@@ -1,5 +1,6 @@
 //! The simulator's quick runs, and histories that chance seldom reaches.
 
+mod accusations;
 mod admission;
 mod churn;
 mod claims;

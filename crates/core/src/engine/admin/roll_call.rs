@@ -24,7 +24,7 @@ use crate::engine::{Action, CHORE};
 use crate::fleet_state::FleetState;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::token::Token;
-use crate::wire::reach::{self, Subject};
+use crate::wire::reach::{self, Subject, TO_RETIRE, is_to_retire};
 use crate::wire::{Envelope, Message};
 
 const ROUND: Micros = 250 * MILLI;
@@ -36,15 +36,13 @@ const LONGEST: Micros = 60 * SECOND;
 pub const MAX_CALLED: usize = GROUP;
 /// How many peers are asked besides the voters: of the member's region, and as many of this node's nearest.
 const PEERS: usize = 16;
-/// The upper half of the ticket of a roll call that comes before a retirement.
-const TO_RETIRE: u64 = 0x7265_7469;
 
 /// What a process that holds the directory of `member`, and has no engine, answers to a frame.
 pub fn answer_roll_call(member: MemberId, frame: &[u8]) -> Option<Bytes> {
     let Envelope { fleet, message, .. } = Envelope::decode(frame).ok()?;
     let Message::Reach(reach::Message::Ask { subject, .. }) = message else { return None };
     let is_called =
-        subject.ticket >> 32 == TO_RETIRE && subject.token()? == Token { write: None, found: None };
+        is_to_retire(subject.ticket) && subject.token()? == Token { write: None, found: None };
     let held = reach::Message::Held { ticket: subject.ticket, by: vec![member], admission: 0 };
     is_called.then(|| Envelope { fleet, member, message: Message::Reach(held) }.encode())
 }

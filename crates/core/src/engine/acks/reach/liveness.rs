@@ -20,7 +20,7 @@ use super::routing::ask_through;
 use super::witnesses::Witnesses;
 use crate::consensus::majority;
 use crate::engine::node::Node;
-use crate::ids::{MILLI, MemberId, Micros, SECOND};
+use crate::ids::{Address, MILLI, MemberId, Micros, SECOND};
 use crate::overlay::Conduct;
 use crate::token::Token;
 use crate::wire::reach::Subject;
@@ -117,6 +117,15 @@ fn is_neighbour(node: &Node, id: MemberId) -> bool {
     node.durable.member(id).is_some_and(|it| it.member_info.region == node.member_info.region)
 }
 
+/// The voters of other regions, unless this one can decide without them.
+fn far_voters(node: &Node) -> Vec<Address> {
+    let voters = node.durable.voters();
+    let far = voters.iter().filter(|id| !is_neighbour(node, **id));
+    let far =
+        Vec::from_iter(far.filter_map(|id| Some(node.durable.member(*id)?.member_info.address)));
+    if voters.len() - far.len() < majority(voters.len()) { far } else { Vec::new() }
+}
+
 impl Suspect {
     /// A death that was kept through a start or a cut counts only once it has been found again.
     fn is_judged(&self) -> bool {
@@ -168,6 +177,7 @@ impl Liveness {
             self.in_touch = can_tell(staleness).then_some(now);
         }
         self.round_at = now + ROUND;
+        node.overlay.set_bearings(far_voters(node), self.in_touch.is_some());
         self.name_suspects(node, now);
         self.has_rumours = self.in_touch.is_some_and(|since| now >= since + RUMOUR_TIME);
         let witnesses = self.witnesses(node);

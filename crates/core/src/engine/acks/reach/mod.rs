@@ -6,15 +6,16 @@
 
 pub mod duty;
 pub mod liveness;
+mod questions;
 pub mod routing;
 pub mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use self::routing::{pass_on, send_round};
+use self::questions::{Answer, LINGER, Questions};
+use self::routing::{ask_through, pass_on, send_round};
 use crate::engine::Action;
 use crate::engine::node::Node;
-use crate::fleet_state::Awaited;
 use crate::ids::{Address, MILLI, MemberId, Micros, SECOND};
 use crate::token::Token;
 use crate::wire;
@@ -22,11 +23,6 @@ use crate::wire::reach::{Duty, Message, Subject};
 
 /// Longer than a round trip across the world.
 const RETRY: Micros = 400 * MILLI;
-/// A gatherer that lacks some answers sends those that it has after this long.
-const LINGER: Micros = 10 * MILLI;
-/// An asker that still cares has asked again by then.
-const LIFE: Micros = 3 * RETRY;
-const MAX_QUESTIONS: usize = 4096;
 const LONGEST_RETRY: Micros = SECOND;
 
 /// What a client waits for.
@@ -60,8 +56,7 @@ pub struct Reached {
 pub struct Reach {
     /// This node's own, by ticket.
     waits: BTreeMap<u64, Wait>,
-    /// By ticket and asker, who is `None` if that is this node.
-    questions: BTreeMap<(u64, Option<Address>), Question>,
+    questions: Questions,
 }
 
 #[derive(Debug)]
@@ -81,18 +76,6 @@ struct Wait {
     expires: Micros,
 }
 
-#[derive(Debug)]
-struct Question {
-    /// Present until this node holds it.
-    token: Option<Awaited>,
-    /// The members that this node has asked in turn, and not heard from.
-    awaited: BTreeSet<MemberId>,
-    unsent: Vec<MemberId>,
-    admission: u64,
-    send_at: Option<Micros>,
-    expires: Micros,
-}
-
 impl Reach {
     pub fn is_asked(&self) -> bool {
         !self.questions.is_empty()
@@ -101,7 +84,7 @@ impl Reach {
     pub fn deadline(&self) -> Option<Micros> {
         let waits = self.waits.values().map(|wait| wait.ask_at.min(wait.expires));
 
-        waits.chain(self.questions.values().map(|it| it.send_at.unwrap_or(it.expires))).min()
+        waits.chain(self.questions.deadline()).min()
     }
 }
 
@@ -109,14 +92,6 @@ impl Wait {
     fn is_enough(&self) -> bool {
         let held = (self.members - self.missing.len()) as u64;
         held * 1_000_000 >= self.members as u64 * u64::from(self.goal.millionths)
-    }
-}
-
-impl Question {
-    fn add(&mut self, now: Micros, member: MemberId) {
-        self.unsent.push(member);
-        let is_last = self.token.is_none() && self.awaited.is_empty();
-        self.send_at = Some(if is_last { now } else { self.send_at.unwrap_or(now + LINGER) });
     }
 }
 
@@ -179,7 +154,7 @@ impl Reach {
         }
         send_round(node, &wait);
         if wait.missing.contains(&node.member) {
-            self.take_question(now, (ticket, None), wait.goal.token.clone(), &[]);
+            self.questions.take(node, now, (ticket, None), wait.goal.token.clone(), &[]);
         }
         wait.ask_at = now + if wait.rounds < 4 { RETRY } else { LONGEST_RETRY };
         wait.rounds += 1;
@@ -190,47 +165,28 @@ impl Reach {
         match message {
             Message::Ask { subject, duty, mut others } => {
                 others.retain(|id| *id != node.member);
-                if let Some(token) =
-                    subject.token().filter(|_| self.questions.len() < MAX_QUESTIONS)
-                {
-                    pass_on(node, &subject, duty, &others);
-                    self.take_question(now, (subject.ticket, Some(from)), token, &others);
+                if let Some(token) = subject.token().filter(|_| !self.questions.is_full()) {
+                    let key = (subject.ticket, Some(from));
+                    self.questions.take(node, now, key, token, &others);
+                    if matches!(duty, Duty::Gatherer) && subject.asks_who_serves() {
+                        for other in others {
+                            if node.durable.member(other).is_some()
+                                && self.questions.share_call(now, key, other)
+                            {
+                                ask_through(node, other, &subject, &[]);
+                            }
+                        }
+                    } else {
+                        pass_on(node, &subject, duty, &others);
+                    }
                 }
             }
             Message::Held { ticket, by, admission } => {
-                let same_ticket = self.questions.range_mut((ticket, None)..);
-                for (_, question) in same_ticket.take_while(|(key, _)| key.0 == ticket) {
-                    question.admission = question.admission.max(admission);
-                    for member in &by {
-                        if question.awaited.remove(member) {
-                            question.add(now, *member);
-                        }
-                    }
-                }
-
+                self.questions.on_held(now, ticket, &by, admission);
                 self.count_holders(ticket, by, admission);
             }
         }
-        self.answer(node, now);
-    }
-
-    fn take_question(
-        &mut self,
-        now: Micros,
-        key: (u64, Option<Address>),
-        token: Token,
-        others: &[MemberId],
-    ) {
-        let question = self.questions.entry(key).or_insert_with(|| Question {
-            token: None,
-            awaited: BTreeSet::new(),
-            unsent: Vec::new(),
-            admission: 0,
-            send_at: None,
-            expires: 0,
-        });
-        (question.token, question.expires) = (Some(Awaited::new(token)), now + LIFE);
-        question.awaited.extend(others);
+        self.send_answers(node, now);
     }
 
     fn count_holders(&mut self, ticket: u64, holders: Vec<MemberId>, admission: u64) {
@@ -247,19 +203,13 @@ impl Reach {
 
     /// Sends the answers that are due. It costs nothing while nobody waits.
     pub fn answer(&mut self, node: &mut Node, now: Micros) {
-        let (has_voice, mut answers) = (node.has_voice(), Vec::new());
-        self.questions.retain(|key, question| {
-            if question.token.take_if(|it| has_voice && it.is_held_by(&node.durable)).is_some() {
-                question.add(now, node.member);
-            }
-            if question.send_at.take_if(|at| *at <= now).is_some() {
-                let admission = question.admission.max(node.durable.last_admission());
-                answers.push((*key, std::mem::take(&mut question.unsent), admission));
-            }
-            let is_open = question.token.is_some() || !question.awaited.is_empty();
-            question.send_at.is_some() || is_open && now < question.expires
-        });
-        for ((ticket, asker), by, admission) in answers {
+        self.questions.review(node, now);
+        self.send_answers(node, now);
+    }
+
+    fn send_answers(&mut self, node: &mut Node, now: Micros) {
+        for Answer { key: (ticket, asker), by, admission } in self.questions.take_answers(now) {
+            let admission = admission.max(node.durable.last_admission());
             match asker {
                 Some(to) => {
                     node.out.send(to, wire::Message::Reach(Message::Held { ticket, by, admission }))

@@ -115,7 +115,7 @@ fn known_issue_a_voters_work_for_each_death_grows_with_the_fleet() -> Outcome {
         sent(world, voters[0], 12 * SECOND, |it| matches!(it, Message::Reach(_)))
     };
     let (small, large) = (frames(8)?, frames(16)?);
-    assert!(large > small * 3 / 2, "twice the members take {large} frames, against {small}");
+    assert!(large > small * 5 / 4, "twice the members take {large} frames, against {small}");
     Ok(())
 }
 

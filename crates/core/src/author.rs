@@ -29,6 +29,8 @@ pub struct Author {
     origin: OriginId,
     /// Dependencies of earlier transactions, which later ones inherit through the origin's order.
     declared: BTreeMap<OriginId, Micros>,
+    /// What its last report vouched for, in order.
+    vouched: Vec<HlcTimestamp>,
     /// How far the node's tables were pruned when it last wrote rows.
     pruned: Micros,
     /// The [`FleetState::lineage`] when it last wrote rows.
@@ -42,8 +44,8 @@ pub struct Author {
 impl Author {
     /// `origin` must be random and never used before.
     pub fn new(origin: OriginId) -> Self {
-        let (declared, has_claimed) = (BTreeMap::new(), Arc::new(true.into()));
-        Self { origin, declared, pruned: 0, lineage: (0, 0), whole_run: None, has_claimed }
+        let (declared, vouched, has_claimed) = (BTreeMap::new(), Vec::new(), Arc::new(true.into()));
+        Self { origin, declared, vouched, pruned: 0, lineage: (0, 0), whole_run: None, has_claimed }
     }
 
     /// Set this flag before a client hears the outcome of a linearizable write. The next plain write then depends on
@@ -147,13 +149,14 @@ impl Author {
                 deps.extend(
                     earlier.map(|(&origin, held)| HlcTimestamp { time: held.time, origin }),
                 );
+                fleet_state.drop_older_runs(&mut deps);
                 deps.push(record.joined);
                 deps.extend(is_first.then(|| fleet_state.decree_stamp()));
             }
             Control::Report(report) => {
                 *report =
                     fleet_state.borne_out(fleet_state.origins().get(&self.origin)?.member, *report);
-                deps.extend(fleet_state.vouched());
+                deps.extend(fleet_state.vouched_in_brief());
             }
             Control::Decree { number, .. } if *number <= fleet_state.decree_number() => {
                 return None;
@@ -215,18 +218,26 @@ impl Author {
         (fleet_state.check(&txn) == Verdict::Ready).then_some(txn)
     }
 
-    /// A report's dependencies: those that this origin has not declared yet, and those that nobody
+    /// A report's dependencies: those that this origin does not follow yet, and those that nobody
     /// has claimed.
     fn undeclared(
         &mut self,
         fleet_state: &FleetState,
         deps: Vec<HlcTimestamp>,
     ) -> Vec<HlcTimestamp> {
-        let mut named = self.declare(fleet_state, deps.iter().copied());
+        let is_new = |dep: &HlcTimestamp| {
+            dep.origin != self.origin
+                && !self.follows(*dep)
+                && self.vouched.binary_search(dep).is_err()
+        };
+        let mut new = Vec::from_iter(deps.iter().copied().filter(is_new));
+        fleet_state.lean(self.origin, &mut new);
+        let mut named = self.declare(fleet_state, new.into_iter());
         let unclaimed =
             |dep: &HlcTimestamp| fleet_state.is_unclaimed(dep.origin) && !named.contains(dep);
-        let again: Vec<_> = deps.into_iter().filter(unclaimed).collect();
+        let again: Vec<_> = deps.iter().copied().filter(unclaimed).collect();
         named.extend(again);
+        self.vouched = deps;
         named
     }
 

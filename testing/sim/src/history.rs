@@ -130,6 +130,7 @@ pub struct History {
     pub spread: crate::world::spread::Spread,
     pub leaves: crate::world::leaving::Leaves,
     pub wellness: crate::world::silence::Wellness,
+    pub pasts: crate::world::vouching::Pasts,
     pub tokens: crate::world::tokens::Tokens,
     pub writes: BTreeMap<HlcTimestamp, Write>,
     /// By the digest of the sequence that each one ends.

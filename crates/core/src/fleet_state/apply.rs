@@ -25,6 +25,7 @@ impl FleetState {
             Some(Control::Start { member, member_info }) => self.start(*member, member_info, stamp),
             _ => self.note_bundle(txn),
         }
+        self.note_namer(txn);
         let origin =
             self.origins.get_mut(&stamp.origin).expect("a ready transaction's origin is open");
         assert!(

@@ -118,7 +118,8 @@ impl Serialize for FleetState {
             1 + usize::from(self.has_landmarks())
                 + 4 * usize::from(self.has_format_4())
                 + 3 * usize::from(self.has_format_5())
-                + usize::from(self.has_format_6()),
+                + usize::from(self.has_format_6())
+                + usize::from(self.has_format_7()),
         )?;
         parts.serialize_element(&Common(self))?;
         if self.has_landmarks() {
@@ -138,13 +139,16 @@ impl Serialize for FleetState {
         if self.has_format_6() {
             parts.serialize_element(&(&self.decreed.since_6, &self.since_6))?;
         }
+        if self.has_format_7() {
+            parts.serialize_element(&self.namers)?;
+        }
         parts.end()
     }
 }
 
 impl<'de> Deserialize<'de> for FleetState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(10, Parts)
+        deserializer.deserialize_tuple(11, Parts)
     }
 }
 
@@ -188,6 +192,10 @@ impl<'de> Visitor<'de> for Parts {
             // Likewise.
             (fleet_state.decreed.since_6, fleet_state.since_6) =
                 parts.next_element().ok().flatten().unwrap_or_default();
+        }
+        if fleet_state.has_format_7() {
+            // Likewise.
+            fleet_state.namers = parts.next_element().ok().flatten().unwrap_or_default();
         }
         Ok(fleet_state)
     }

@@ -205,6 +205,7 @@ impl FleetState {
         }
         self.forget_departures();
         self.forget_starts();
+        self.namers.keep_only(|origin| self.origins.contains_key(origin));
     }
 
     /// Whether a member was retired and a seal has since closed all its origins.

@@ -213,6 +213,7 @@ impl FleetState {
         self.notices.iter().for_each(|(member, notice)| merged.note_notice(*member, *notice));
         merged.merge_replayed(self);
         merged.merge_starts(self);
+        merged.namers.merge(&self.namers);
         merged.note_sealed_for_bundles(self.since_6.sealed_for_bundles);
         merged.forget_keys();
         merged

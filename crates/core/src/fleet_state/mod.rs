@@ -16,6 +16,7 @@ mod landmarks;
 mod leaving;
 mod migration;
 mod moves;
+mod naming;
 mod outline;
 mod outset;
 mod position;
@@ -48,6 +49,7 @@ pub use self::landmarks::{Line, Side};
 use self::leaving::{Departures, Notices};
 pub use self::migration::MIGRATION_KEYS;
 use self::moves::Moved;
+use self::naming::Namers;
 pub use self::outline::{Advance, Reach, Standing};
 use self::outset::Outset;
 pub use self::position::{Awaited, LastWrite};
@@ -201,6 +203,9 @@ pub struct FleetState {
     /// Encoded likewise.
     #[serde(skip)]
     since_6: HeldSince6,
+    /// Encoded likewise.
+    #[serde(skip)]
+    namers: Namers,
 }
 
 /// Whether a transaction can be applied now.

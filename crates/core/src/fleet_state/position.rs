@@ -78,19 +78,9 @@ impl FleetState {
         if self.origins.len() <= self.members.len() + self.members.len() / 8 {
             return writes;
         }
-        let mut runs = Vec::from_iter(self.origins.iter().map(|(id, run)| (*id, run)));
-        runs.sort_unstable_by_key(|(_, run)| (run.member, run.started));
-        let mut followed = Vec::new();
-        for line in runs.chunk_by(|a, b| a.1.member == b.1.member) {
-            // A start names the time that it follows, and that shows the run unless two overlap.
-            let is_whole = line.windows(2).all(|pair| {
-                let (run, next) = (pair[0].1, pair[1].1);
-                run.time < next.started && next.outset.is_some_and(|it| it.follows == run.time)
-            });
-            let last = line.iter().rposition(|(_, run)| run.wrote.time > self.prune_point());
-            followed.extend(line[..last.filter(|_| is_whole).unwrap_or(0)].iter().map(|it| it.0));
-        }
-        followed.sort_unstable();
+        let followed = self.followed_in_lines(|line| {
+            line.iter().rposition(|(_, run)| run.wrote.time > self.prune_point()).unwrap_or(0)
+        });
         writes.retain(|(id, _)| followed.binary_search(id).is_err());
         writes
     }

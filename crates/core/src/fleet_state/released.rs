@@ -61,6 +61,7 @@ impl From<ReleasedFleetState> for FleetState {
             keys: BTreeMap::new(),
             notices: BTreeMap::new(),
             since_6: Default::default(),
+            namers: Default::default(),
             fleet: old.fleet,
             origins: old
                 .origins

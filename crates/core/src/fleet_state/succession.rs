@@ -181,15 +181,14 @@ impl FleetState {
             }
     }
 
-    /// What a report must depend on: where each ended origin, or replaced or suspended member, stops,
+    /// What a report must follow: where each ended origin, or replaced or suspended member, stops,
     /// and the start of each member that others may know by another run.
     pub fn vouched(&self) -> Vec<HlcTimestamp> {
         let admitted_again = self.decreed.admitted.iter().filter(|(_, it)| it.again);
         let mut restarted: BTreeSet<_> = admitted_again.map(|(member, _)| *member).collect();
         let mut deps = Vec::new();
         for (&origin, held) in &self.origins {
-            let is_away = self.is_replaced(held.member) || self.is_suspended(held.member);
-            if !self.is_ended(origin) && !is_away {
+            if !self.has_stopped(origin, held) {
                 continue;
             }
             deps.push(HlcTimestamp { time: held.time, origin });
@@ -197,6 +196,11 @@ impl FleetState {
         }
         deps.extend(restarted.into_iter().filter_map(|member| self.member(member)?.started));
         deps
+    }
+
+    pub(super) fn has_stopped(&self, origin: OriginId, held: &Origin) -> bool {
+        let is_away = self.is_replaced(held.member) || self.is_suspended(held.member);
+        self.is_ended(origin) || is_away
     }
 
     /// Where another copy of a member's disk may be running, if this one is at `address`: where the

@@ -20,6 +20,7 @@ pub(crate) mod spread;
 mod stopping;
 pub mod tokens;
 mod transfer;
+pub(crate) mod vouching;
 mod writer;
 
 use std::collections::BTreeMap;

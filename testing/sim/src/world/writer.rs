@@ -391,6 +391,9 @@ impl World {
         }
         let (limit, number) =
             (self.settings.log_limit, self.disk(host).fleet_state.decree_number());
+        if txn.id().origin == self.run_mut(host).origin {
+            self.check_vouching(host, txn);
+        }
         let planted = self.planted_in_commit(host, txn);
         self.disk_mut(host).commit(planted.as_ref().unwrap_or(txn), limit);
         let inbound = self.run_mut(host).snapshots.inbound.as_mut();

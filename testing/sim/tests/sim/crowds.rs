@@ -167,24 +167,3 @@ fn merged_at_a_heal(seed: u64) -> Outcome<u64> {
 fn known_issue_nodes_that_were_never_away_merge_snapshots_when_a_region_returns() {
     assert!((0..20).any(|seed| merged_at_a_heal(seed).unwrap() > 10));
 }
-
-#[test]
-fn known_issue_each_rolling_restart_costs_more_while_a_member_is_away() -> Outcome {
-    let world = &mut crowd(0, 4, 4)?;
-    let (voters, others) = by_seat(world);
-    world.kill(others[0]);
-    let mut logged = Vec::new();
-    for _ in 0..12 {
-        let before = world.disk(voters[0]).log.len();
-        for &host in &others[1..] {
-            world.kill(host);
-            world.boot(host);
-        }
-        world.until("answering", |world| others[1..].iter().all(|it| world.answers(*it)))?;
-        world.run(10 * SECOND)?;
-        let added = world.disk(voters[0]).log.iter().skip(before);
-        logged.push(added.map(|txn| txn.deps().len()).sum::<usize>());
-    }
-    assert!(logged[11] > 2 * logged[1], "each round logged this many dependencies: {logged:?}");
-    Ok(())
-}

@@ -6,6 +6,7 @@
 
 mod calm;
 mod cost;
+mod reports;
 
 use meshrow_core::ids::SECOND;
 use meshrow_sim::network::Host;

@@ -33,7 +33,7 @@ A subscription tells of cells that change, and a sort key need not be selected.
 | Add each row's place as a column | Built first. In a subquery, SQLite renames columns and converts numbers |
 | **The query as it is, and a companion with each row's place** | Chosen |
 
-The companion is only a signal, and `--once` has none. If a text has U+FFFD, the companion also gives the texts' real bytes, from the same moment. A stream takes 64 queries, so past 32 some companions are in a second one, which begins a moment earlier. An order that changes in that moment, and back at once, can then be missed until the next change.
+The companion is only a signal, and `--once` has none. If a text has U+FFFD, the companion also gives the texts' real bytes, from the same moment. A stream takes 64 queries and 256 KiB, so past half of either some companions are in another, which begins a moment earlier. An order that changes in that moment, and back at once, can then be missed until the next change.
 
 The price is that each result is sent twice, and that no companion is incremental. The node runs it again after each change of its tables, where before it did so only when the result had changed.
 

@@ -11,6 +11,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::select_all;
 use meshrow_client::api::Code;
 use meshrow_client::{Client, Error, Statement, Subscription, Update, Value as Cell};
 use meshrow_schema::lexer::tokenize;
@@ -21,6 +22,8 @@ use crate::terminal::remark;
 
 /// A node takes no more in one stream.
 const MOST_QUERIES: usize = 64;
+/// The same for their JSON.
+const MOST_BYTES: usize = 256 << 10;
 /// A rendering is given up once its parameters have changed under it this often, and for this long.
 const MOST_OUTDATED: (u32, Duration) = (16, Duration::from_secs(3));
 /// A failure that took this long was a silence, which a slow query causes too.
@@ -36,7 +39,7 @@ pub struct Results {
     follows: bool,
     /// The queries that have given text with U+FFFD, and how many columns each has.
     doubted: Vec<(Statement, usize)>,
-    /// One, unless the queries and their companions are too many for a stream.
+    /// One, unless the queries and their companions are too much for a stream.
     subscriptions: Vec<Subscription>,
     /// The last results. Freeing them takes a while, so that waits until the files are written.
     spent: Vec<(Statement, Value)>,
@@ -107,9 +110,9 @@ impl Results {
             let companions = Vec::from_iter(self.queries.iter().map(|it| self.companion(it)));
             let mut all = self.queries.clone();
             all.extend(companions.iter().flatten().cloned());
-            // A second stream has only companions. It begins first, so that it tells of what changes in between.
+            // Further streams have only companions. They begin first, so that they tell of what changes in between.
             let (mut results, mut subscriptions) = (Vec::new(), Vec::new());
-            for statements in all.chunks(MOST_QUERIES).rev() {
+            for statements in streams(&all, self.queries.len()).into_iter().rev() {
                 let (subscription, first) = self.subscribe(statements.to_vec()).await?;
                 subscriptions.push(subscription);
                 results.splice(..0, first);
@@ -214,15 +217,26 @@ impl Results {
     /// Resolves once a result may have changed, which includes losing sight of it.
     pub async fn changed(&mut self) {
         self.spent.clear();
-        match &mut self.subscriptions[..] {
-            [] => std::future::pending().await,
-            [only] => drop(only.next_all().await),
-            [first, second, ..] => tokio::select! {
-                _ = first.next_all() => {}
-                _ = second.next_all() => {}
-            },
+        if self.subscriptions.is_empty() {
+            return std::future::pending().await;
         }
+        drop(select_all(self.subscriptions.iter_mut().map(|it| Box::pin(it.next_all()))).await);
     }
+}
+
+/// Cuts statements into runs that each fit one stream. The first so many stay `together`, even if they do not fit.
+fn streams(all: &[Statement], together: usize) -> Vec<&[Statement]> {
+    let (mut streams, mut start, mut bytes) = (Vec::new(), 0, 1);
+    for (at, statement) in all.iter().enumerate() {
+        let more = serde_json::to_vec(statement).map_or(0, |it| it.len()) + 1;
+        if at >= together && (at - start == MOST_QUERIES || bytes + more > MOST_BYTES) {
+            streams.push(&all[start..at]);
+            (start, bytes) = (at, 1);
+        }
+        bytes += more;
+    }
+    streams.extend(Some(&all[start..]).filter(|it| !it.is_empty()));
+    streams
 }
 
 /// Gives each of the `doubted` cells that is not UTF-8 its real bytes, which are among the `texts`.

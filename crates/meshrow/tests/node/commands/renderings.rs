@@ -130,6 +130,21 @@ fn a_file_follows_a_change_of_order_alone() {
 }
 
 #[test]
+fn a_query_whose_parameter_nearly_fills_a_stream_is_followed() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    node.write("INSERT INTO items VALUES (1, 1), (2, 2)").ok();
+    let large = "sql('SELECT hex(zeroblob(125000)) AS v')[0].v";
+    let query = format!("sql('SELECT id FROM items WHERE ? NOT NULL ORDER BY value', {large})");
+    desk.put("in", format!("{{{{ {query} | join(attribute='id') }}}}"));
+    let _template = desk.start(&["template", "in:out"]);
+    for text in ["21", "12", "21"] {
+        node.write("UPDATE items SET value = 3 - value").ok();
+        desk.await_words("out", text);
+    }
+}
+
+#[test]
 fn a_parameter_that_never_stands_still_is_an_error() {
     let fleet = TestFleet::up(1, 1);
     let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));

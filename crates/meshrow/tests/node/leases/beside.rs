@@ -133,7 +133,7 @@ fn dumps_and_backups_keep_the_options_and_give_another_fleet_no_lease() {
     let works = |copy: &Http| {
         await_rows(std::slice::from_ref(copy), STORED, &[]);
         let _agent = Agent::start(copy, "new", 60);
-        await_rows(std::slice::from_ref(copy), HEALTHY, &["new"]);
+        assert_eq!(copy.rows(HEALTHY), names(&["new"]));
         copy.write("INSERT INTO bans VALUES ('old', '2020-01-01')").ok();
         await_rows(std::slice::from_ref(copy), "SELECT ip FROM bans", &["long"]);
     };
@@ -213,6 +213,23 @@ fn a_replay_deletes_no_row_of_a_holder_that_only_the_losing_side_retired() {
     let outcome = node.post("/v1/stranded/replay", "").ok();
     assert_eq!((&outcome["skipped"], node.count()), (&json!(0), 1), "{outcome}");
     assert_eq!(node.rows("SELECT count(*) FROM instances"), json!([[2501]]));
+}
+
+#[test]
+fn a_node_that_may_be_a_clone_grants_no_lease_that_it_could_not_show() {
+    let fleet = fleet_with(3, 1, INSTANCES);
+    let image = fleet.dir().join("image");
+    fleet.converge();
+    joining::take_image(&fleet, "n2", &image);
+    let flags = ["--name=n3", "--trust-disk", "--peer", &any_peer_port(), &joining::secret(&fleet)];
+    fleet.pause("n0,n1,n2").unwrap();
+    let clone = Process::start(&image, &flags);
+    eventually("it says why it grants none", || {
+        let granted = clone.http.post("/v1/leases", json!({"ttl": 60}));
+        assert_ne!(granted.status, 200);
+        granted.body.contains("could not show")
+    });
+    fleet.resume("n0,n1,n2").unwrap();
 }
 
 #[test]

@@ -19,7 +19,7 @@ const READING_GAP: Duration = Duration::from_secs(10);
 pub(super) struct Holding {
     pub holder: Holder,
     origin: OriginId,
-    has_voice: bool,
+    pub has_voice: bool,
     /// Whether the member had a presence row at the last look.
     pub is_present: bool,
     /// While the leases are being read, those that have been deleted since. The read may still have them.

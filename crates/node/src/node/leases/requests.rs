@@ -6,7 +6,7 @@ use std::time::Duration;
 use meshrow_api::{ApiError, Code, LeaseReply, WriteReply};
 use meshrow_core::lease::{LeaseId, TTLS};
 use meshrow_store::Caller;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::holding::Holding;
 use super::tables::{self, Tables};
@@ -17,6 +17,8 @@ use crate::gate::Gate;
 const MAX_LEASES: usize = 200_000;
 /// How long a request waits for a node that has just started to read its leases.
 const READING_TIME: Duration = Duration::from_secs(1);
+/// How long a grant waits for the node to speak for its member, and how often it looks.
+const VOICE_TIME: (Duration, Duration) = (Duration::from_secs(10), Duration::from_millis(20));
 /// How often a write is tried while the schema keeps changing.
 const TRIES: usize = 5;
 
@@ -38,6 +40,7 @@ impl Node {
                          meshrow_leases ON DELETE CASCADE";
             ApiError::new(Code::BadRequest, error)
         })?;
+        self.await_voice().await?;
         let look = |it: &mut Holding| {
             (
                 it.holder.member(),
@@ -66,6 +69,23 @@ impl Node {
             it.holder.grant(self.lease_time(), id, ttl);
         })?;
         Ok(LeaseReply { id: id.to_string(), ttl, token: Some(token) })
+    }
+
+    /// A node at a new address answers before it knows that it is no clone. Until then it would neither
+    /// show a lease nor time it.
+    async fn await_voice(&self) -> Result<(), ApiError> {
+        if self.answer_as_holder(|it| it.has_voice).await? {
+            return Ok(());
+        }
+        let wait = async {
+            while !self.holding(|it| it.has_voice).unwrap_or(false) {
+                self.hurry(Job::Showing);
+                sleep(VOICE_TIME.1).await;
+            }
+        };
+        let error =
+            "this node may be a clone of another, so it could not show a lease. Use another node";
+        timeout(VOICE_TIME.0, wait).await.map_err(|_| ApiError::new(Code::NotReady, error))
     }
 
     /// Starts a lease's time again. It writes nothing.

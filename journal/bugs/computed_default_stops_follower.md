@@ -6,6 +6,6 @@
 
 **Cause.** The follower guessed from two definitions that a column had only been added, and kept its short records. A member rewrites those when a default changes.
 
-**Fix.** It no longer guesses: a table whose definition differs is rebuilt from the follower's own rows. So an added column now rewrites the table there. We did not measure that.
+**Fix.** A table whose definition differs is rebuilt from the follower's own rows. It is altered in place only if SQLite itself would add the new columns, as they are now defined, to a table that has rows.
 
 **Test.** `a_column_that_is_added_and_then_given_a_computed_default_comes_too`.

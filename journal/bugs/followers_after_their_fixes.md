@@ -1,15 +1,43 @@
 # What the fixes to followers caused or missed
 
-**Found by** an independent test of those fixes, run by a model. All of these are open, and none has a test in this repository yet.
+**Found by** an independent test of those fixes, run by a model.
 
-| How it shows | Cause | In 0.6.0 |
-|---|---|---|
-| Two followers that list each other serve a row that their member refuses | Once the member has restarted, each takes the other for its source | The same |
-| While three followers copy over thin links, a fourth stays stale after a migration | A moment that is in use is never taken away, and an upstream keeps three | They took each other's moments, so that none got ready |
-| One follower with a full disk delays the others by up to 9 s after each migration | Its tries hold all three moments | At most 2.3 s |
-| `ADD COLUMN` stops a follower that has 1.5 times its file's size free | The table is rebuilt through a copy | It was altered in place, which some defaults broke for good |
-| After a restart, a follower refuses a table because another upstream does | It does not save where its rows came from | It never refused a table |
-| A follower that is upgraded by a boot ignores `--trust-disk` | 0.6.0 did not record whether it had ever answered | It trusted a disk that had never caught up |
-| Narrowing a delayed follower's grant costs a second delay | The queue goes with the withheld rows | It kept those rows in its files |
+## Two followers served a row that their member refused
 
-Each fix stays, since the fault that it removed was worse: a follower that stopped for good, answered wrongly or kept withheld rows. [One other](follower_stays_on_losing_side_of_fork.md) was narrowed, because it made a follower go backwards.
+Each listed the member and then the other. Once the member had restarted, each took the other for the source of its rows, and so ignored the member's refusal. The reverse showed too: after a restart a follower knew no source, and refused a table because any upstream did.
+
+A follower now keeps every upstream that its rows may have come from, in the file `sources`. It forgets the earlier ones only once it has shown something that a member sent after it changed upstreams. A cycle has no member, so it never does.
+For the same reason, a refusal is ended only by a member, or by a follower that is fresher than the refusal. Otherwise the other follower would hand the wrong row straight back.
+
+We first meant to name the member in each offer. That changes the protocol, and a member is the same before and after a choice. Staleness already proves what is needed, also beside 0.6.0.
+
+**Tests.** `followers_that_have_turned_to_each_other_refuse_the_rows_that_their_member_does` and `a_restart_does_not_make_it_heed_an_upstream_that_gave_it_no_rows`.
+
+## Slow or failing followers held up the others
+
+An upstream keeps three moments, and takes none that is in use. So three slow copies kept a schema change from every other follower. One follower with a full disk held all three by its tries.
+
+A fourth moment is now kept for followers that have lost their stream, and the next of those may replace it after 3 s. The first three still always finish. A follower whose comparison fails on its own side gives its moment back.
+The fourth costs up to a 64th of the memory budget, and the pages that change while it lives. If four slow followers lose their streams, one that needs over 3 s can still wait for one of them.
+
+**Test.** `slow_copies_do_not_keep_a_schema_change_from_a_follower_that_was_streaming`.
+
+## `ADD COLUMN` stopped a follower that had 1.5 times its file's size free
+
+Every changed table was rebuilt through a copy. A table that has only gained columns is now [altered in place again](computed_default_stops_follower.md), where that is safe. Other changes still need room for the copies.
+
+**Test.** `an_added_column_takes_no_room_unless_its_default_is_no_longer_a_constant`.
+
+## A follower that was upgraded by a boot ignored `--trust-disk`
+
+It trusted only a directory that said that it had caught up, and 0.6.0 never wrote that. The file now says the opposite. So a directory of 0.6.0 is trusted, as that release trusted it, even if it never caught up.
+
+**Test.** `a_disk_of_the_last_release_is_trusted_after_a_boot`.
+
+## Narrowing a delayed follower's grant cost a second delay
+
+It closes its file to be rid of the page journal, and closing dropped the queue. The queue is now kept if it has only batches, which have nothing of the withheld table.
+
+**Test.** `a_delayed_follower_keeps_its_queue_while_it_forgets_a_table`.
+
+[One other fix](follower_stays_on_losing_side_of_fork.md) was narrowed, because it made a follower go backwards.

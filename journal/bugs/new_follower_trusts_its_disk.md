@@ -6,6 +6,6 @@
 
 **Cause.** A copy with no mark was taken for one that had booted. One that has never answered has no mark either.
 
-**Fix.** The file `answered` is written before the first answer, and only such a copy is trusted.
+**Fix.** An empty copy gets the file `unproven`, which goes before the first answer. A copy that has it is not trusted.
 
 **Test.** `a_trusted_disk_that_has_never_caught_up_still_waits_after_a_restart`.

@@ -5,11 +5,16 @@
 use rusqlite::Connection;
 
 use crate::change::Step;
-use crate::computed::{blames_row, run_step};
-use crate::{Catalog, Error, Guarding, Index, RESERVED_PREFIX, Table, guards, quote, tidy};
+use crate::computed::{blames_row, run_step, set_stored_sql};
+use crate::lexer::{render, tokenize};
+use crate::syntax::{TableSyntax, Tokens};
+use crate::{
+    Catalog, Error, Guarding, Index, RESERVED_PREFIX, Table, defaults, guards, quote, tidy,
+};
 
-/// Runs inside the caller's transaction, on the same terms as [`apply`](crate::apply).
-pub fn conform(conn: &Connection, target: &Catalog) -> Result<(), Error> {
+/// Runs inside the caller's transaction, on the same terms as [`apply`](crate::apply). Says whether
+/// each table that is left has kept all its rows.
+pub fn conform(conn: &Connection, target: &Catalog) -> Result<bool, Error> {
     let old = Catalog::load(conn)?;
     guards::lower(conn, &old)?;
     for view in &old.views {
@@ -36,10 +41,12 @@ pub fn conform(conn: &Connection, target: &Catalog) -> Result<(), Error> {
             None => conn.execute_batch(&format!("DROP TABLE main.{name}"))?,
         }
     }
+    let mut has_kept_rows = true;
     for table in &target.tables {
         match old.table_by_id(table.id) {
-            Some(was) if stays(was, table) => {}
-            Some(was) => rebuild(conn, was, table)?,
+            Some(was) if was.sql == table.sql => {}
+            Some(was) if stays(was, table) => set_stored_sql(conn, &table.name, &table.sql)?,
+            Some(was) => has_kept_rows &= rebuild(conn, was, table)?,
             None => conn.execute_batch(&table.sql)?,
         }
     }
@@ -50,7 +57,7 @@ pub fn conform(conn: &Connection, target: &Catalog) -> Result<(), Error> {
     }
     target.views.iter().try_for_each(|view| conn.execute_batch(&view.sql))?;
     tidy::sort(conn)?;
-    guards::raise(conn, target, Guarding::Format6)
+    guards::raise(conn, target, Guarding::Format6).map(|()| has_kept_rows)
 }
 
 /// The indexes that [`conform`] need not build. The planner breaks ties by the order of a table's
@@ -70,7 +77,25 @@ pub fn kept_indexes(old: &Catalog, target: &Catalog) -> Vec<Index> {
 /// Whether its rows and its indexes' entries are right as they are. Nothing says which migrations lie
 /// between two definitions, or even that they are of one fleet, so any other table is rebuilt.
 fn stays(old: &Table, new: &Table) -> bool {
-    old.sql == new.sql
+    old.sql == new.sql || only_adds_columns(old, new)
+}
+
+/// Whether `ADD COLUMN` would make one of the other, though it has rows. Those store nothing for the
+/// new columns, and so need a default that is a constant.
+fn only_adds_columns(old: &Table, new: &Table) -> bool {
+    let tokens = [old, new].map(|it| tokenize(&it.sql));
+    let [Some(was), Some(is)] = tokens.each_ref().map(|it| TableSyntax::parse(it)) else {
+        return false;
+    };
+    let Some((kept, added)) = is.columns.split_at_checked(was.columns.len()) else { return false };
+    let texts = |parts: &[Tokens]| Vec::from_iter(parts.iter().map(|it| render(it)));
+    let can_be_added = |it: &Tokens| {
+        defaults::value_of(new, &it[0].unquoted(), &render(it)).is_ok_and(|it| it.is_some())
+    };
+    new.columns.starts_with(&old.columns)
+        && texts(&[was.head, was.options]) == texts(&[is.head, is.options])
+        && (texts(&was.columns), texts(&was.constraints)) == (texts(kept), texts(&is.constraints))
+        && added.iter().all(can_be_added)
 }
 
 fn aside(table: &Table) -> String {
@@ -81,7 +106,8 @@ fn list(items: impl Iterator<Item = String>) -> String {
     Vec::from_iter(items).join(", ")
 }
 
-fn rebuild(conn: &Connection, old: &Table, new: &Table) -> Result<(), Error> {
+/// Says whether it has kept all rows.
+fn rebuild(conn: &Connection, old: &Table, new: &Table) -> Result<bool, Error> {
     conn.execute_batch(&new.sql)?;
     let common =
         || new.stored_columns().filter(|it| old.stored_columns().any(|was| was.id == it.id));
@@ -93,10 +119,14 @@ fn rebuild(conn: &Connection, old: &Table, new: &Table) -> Result<(), Error> {
         aside(old)
     );
     // Two fleets may have given one id to tables that have nothing in common.
-    match common().next().map_or(Ok(()), |_| conn.execute_batch(&copy)) {
-        Err(error) if !blames_row(&error) => Err(error.into()),
-        _ => Ok(conn.execute_batch(&format!("DROP TABLE main.{}", aside(old)))?),
-    }
+    let kept = match common().next().map_or(Ok(0), |_| conn.execute(&copy, [])) {
+        Err(error) if blames_row(&error) => 0,
+        kept => kept?,
+    };
+    let count = format!("SELECT count(*) FROM main.{}", aside(old));
+    let had: i64 = conn.query_row(&count, [], |row| row.get(0))?;
+    conn.execute_batch(&format!("DROP TABLE main.{}", aside(old)))?;
+    Ok(kept as i64 == had)
 }
 
 #[cfg(test)]
@@ -122,6 +152,26 @@ mod tests {
         let target = migrate(&new, &["CREATE TABLE bans (ip TEXT PRIMARY KEY)"]);
         conform(&copy, &target).unwrap();
         assert_eq!(Catalog::load(&copy).unwrap(), target);
+    }
+
+    #[test]
+    fn an_added_column_takes_no_room_unless_its_default_is_no_longer_a_constant() {
+        let add = "ALTER TABLE t ADD COLUMN note TEXT DEFAULT 'a'";
+        let compute = "ALTER TABLE t ALTER COLUMN note SET DEFAULT (hex(randomblob(4)))";
+        let rename = "ALTER TABLE t RENAME COLUMN v TO w";
+        for (ddl, is_in_place) in [(&[add][..], true), (&[add, compute], false), (&[rename], false)]
+        {
+            let [member, copy] = [(); 2].map(|()| Connection::open_in_memory().unwrap());
+            conform(&copy, &migrate(&member, &["CREATE TABLE t (k INT PRIMARY KEY, v)"])).unwrap();
+            copy.execute_batch("INSERT INTO t VALUES (1, zeroblob(1000000))").unwrap();
+            let target = migrate(&member, ddl);
+            assert!(conform(&copy, &target).unwrap());
+            let bytes = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
+            let bytes: i64 = copy.query_row(bytes, [], |row| row.get(0)).unwrap();
+            assert_eq!(bytes < 1_500_000, is_in_place, "{ddl:?}");
+            assert_eq!(Catalog::load(&copy).unwrap(), target);
+            assert_eq!(text(&copy, "PRAGMA integrity_check"), "ok");
+        }
     }
 
     /// A follower's digest then differs from its upstream's, though its rows are right.

@@ -108,7 +108,11 @@ fn is_identical(one: &Value, other: &Value) -> bool {
 
 /// What existing rows show for a column that is added so. Nothing if an insert or an update that leaves
 /// it out would store another value.
-fn value_of(table: &Table, column: &str, definition: &str) -> rusqlite::Result<Option<Value>> {
+pub(crate) fn value_of(
+    table: &Table,
+    column: &str,
+    definition: &str,
+) -> rusqlite::Result<Option<Value>> {
     let (name, column) = (quote(&table.name), quote(column));
     let strict = if table.strict { "STRICT" } else { "" };
     let conn = Connection::open_in_memory()?;

@@ -174,6 +174,13 @@ impl<T> Follower<T> {
         self.place.filter(|_| !has_items && !self.is_showing)
     }
 
+    /// Whether something waits to be shown, and `is_wanted` accepts all of it. No comparison then runs,
+    /// or begins before the writer has taken that.
+    pub fn has_queued_only(&self, is_wanted: impl Fn(&T) -> bool) -> bool {
+        let is_other = |it: &(_, Queued<T>)| matches!(&it.1, Queued::Item(it) if !is_wanted(it));
+        !self.queue.is_empty() && !self.queue.iter().any(is_other)
+    }
+
     /// Storage has failed.
     pub fn on_closed(&mut self) {
         self.start_over();

@@ -12,7 +12,7 @@ use meshrow_core::follow::{
 use meshrow_core::rows::{TableId, Value};
 use meshrow_schema::{Catalog, kept_indexes};
 use meshrow_store::budget::STACK_BYTES;
-use meshrow_store::{Database, Error, KeyedTable, Result, refused};
+use meshrow_store::{Commit, Database, Error, KeyedTable, Result, refused};
 
 use super::backlog::{Content, Item};
 use super::mark::Count;
@@ -25,7 +25,7 @@ pub struct Draft {
     /// The copy that it began as.
     pub(super) base: (Count, FleetState, Scope),
     pub(super) scope: Scope,
-    /// All that has changed since, while that could be one batch.
+    /// All that has changed since, while its rows' changes are known and could be one batch.
     changes: Option<Changes>,
     /// How many tables it has compared, for want of a patch.
     pub tables_read: u64,
@@ -39,6 +39,7 @@ pub struct Draft {
 struct Changes {
     sections: Vec<(TableId, Bytes)>,
     bytes: usize,
+    has_new_schema: bool,
 }
 
 impl Draft {
@@ -89,8 +90,10 @@ impl Draft {
         if **self.db.catalog() != *catalog {
             // New indexes are quicker to build once the rows are there.
             let indexes = kept_indexes(self.db.catalog(), catalog);
-            self.changes = None;
-            self.db.conform(&Catalog { indexes, views: Vec::new(), ..catalog.clone() })?;
+            let changes = self.changes.take().map(|it| Changes { has_new_schema: true, ..it });
+            let has_kept_rows =
+                self.db.conform(&Catalog { indexes, views: Vec::new(), ..catalog.clone() })?;
+            self.changes = changes.filter(|_| has_kept_rows);
         }
         for tables in catalog.tables.chunks(ASKED_TOGETHER) {
             thread::scope(|scope| {
@@ -120,19 +123,29 @@ impl Draft {
                 Ok::<_, Error>(())
             })?;
         }
-        self.db.conform(catalog)
+        self.db.conform(catalog).map(drop)
     }
 
     /// A small change is shown as a batch, so that live queries and further followers simply go on.
     /// Rows that were in doubt are not, since those followers must compare theirs too.
     pub fn finish(mut self, outline: FleetState, goes_back: bool) -> Item {
         let is_plain = !goes_back && self.scope == self.base.2 && !refused::is_any();
-        Item(match self.changes.take().filter(|_| is_plain) {
+        self.changes.take_if(|_| !is_plain);
+        Item(match self.changes.take_if(|it| !it.has_new_schema) {
             Some(Changes { sections, .. }) => {
                 let advance = outline.advance_since(&self.base.1);
                 Content::Batches(vec![Batch::new(0, &sections, &advance)], None)
             }
             None => Content::Draft(Box::new((self, outline, goes_back))),
+        })
+    }
+
+    /// What live queries are to be told when it becomes the file.
+    pub(super) fn news(&mut self) -> Commit {
+        self.changes.take().map_or_else(Commit::of_anything, |Changes { sections, .. }| Commit {
+            effects: sections.into_iter().map(|it| it.1).collect(),
+            schema: true,
+            anything: false,
         })
     }
 }

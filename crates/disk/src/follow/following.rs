@@ -17,7 +17,7 @@ use super::backlog::{Backlog, Item};
 use super::draft::Draft;
 use super::mark;
 use super::moment::Moment;
-use super::notes::{DISCARDED, DOUBTED};
+use super::notes::{DISCARDED, DOUBTED, SOURCES};
 use super::now;
 use super::replica::Replica;
 use super::upstream::Hub;
@@ -181,6 +181,17 @@ impl Following {
             DOUBTED.write(&self.0.dir, &ids)?;
             Ok(true)
         })
+    }
+
+    /// What was last [set](Self::set_sources), if that could be saved.
+    pub fn sources(&self) -> Option<Vec<String>> {
+        SOURCES.read(&self.0.dir)
+    }
+
+    /// This blocks.
+    pub fn set_sources(&self, urls: Vec<String>) {
+        // No list is safe, and an older one is not.
+        let _ = SOURCES.write(&self.0.dir, &urls).or_else(|_| SOURCES.remove(&self.0.dir));
     }
 
     /// What the copy holds, or else what a damaged one held before it. This blocks.

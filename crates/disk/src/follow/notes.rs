@@ -12,14 +12,18 @@ use crate::directory::if_there;
 #[derive(Clone, Copy)]
 pub(super) struct Note(&'static str);
 
-/// The copy has caught up at some time, so `--trust-disk` has something to trust.
-pub(super) const ANSWERED: Note = Note("answered");
+/// The copy has never caught up, so `--trust-disk` has nothing to trust.
+pub(super) const UNPROVEN: Note = Note("unproven");
 /// The outline and the setbacks of a damaged copy, until another has taken its place.
 pub(super) const DISCARDED: Note = Note("discarded");
+/// A second copy of what the file saves of its outline, for when that no longer opens.
+pub(super) const OUTLINE: Note = Note("outline");
 /// The files may still have bytes of a table that it may no longer read.
 pub(super) const NARROWED: Note = Note("narrowed");
 /// The tables that it refuses, until it has compared them.
 pub(super) const DOUBTED: Note = Note("doubted");
+/// The URLs of the upstreams that its rows may have come from. The latest is last.
+pub(super) const SOURCES: Note = Note("sources");
 
 impl Note {
     pub fn is_in(self, dir: &Directory) -> bool {

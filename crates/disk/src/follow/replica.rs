@@ -10,10 +10,11 @@ use meshrow_core::fleet_state::{Advance, FleetState};
 use meshrow_core::follow::{self, Batch, Place, Scope};
 use meshrow_core::ids::{OriginId, TxnId};
 use meshrow_log::{Log, Position};
-use meshrow_store::Database;
+use meshrow_store::{Commit, Database};
 use serde::{Deserialize, Serialize};
 
 use super::mark::Count;
+use super::notes::OUTLINE;
 use crate::directory::if_there;
 use crate::{Directory, Error, random_id};
 
@@ -47,6 +48,8 @@ pub(super) struct Replica {
     pub changes: u64,
     synced: u64,
     saved: (Position, Instant),
+    /// Whether [`OUTLINE`] is as new as that.
+    is_noted: bool,
 }
 
 fn damaged(why: impl std::fmt::Display) -> Error {
@@ -77,6 +80,7 @@ impl Replica {
                 changes: 0,
                 synced: 0,
                 saved,
+                is_noted: false,
             });
         };
         let Saved { log: id, count: (life, mut changes), position, outline, scope, setbacks } =
@@ -93,7 +97,39 @@ impl Replica {
         }
         db.commit()?;
         let saved = (position, Instant::now());
-        Ok(Self { db, log, life, outline, scope, setbacks, changes, synced: changes, saved })
+        Ok(Self {
+            db,
+            log,
+            life,
+            outline,
+            scope,
+            setbacks,
+            changes,
+            synced: changes,
+            saved,
+            is_noted: false,
+        })
+    }
+
+    /// The outline and the setbacks of a copy that does not open, as far as its other files tell.
+    pub fn remains(dir: &Directory, options: &meshrow_log::Options) -> Option<(FleetState, u64)> {
+        let Saved { log: id, position, outline, setbacks, .. } = OUTLINE.read(dir)?;
+        let mut outline = FleetState::from(&outline);
+        let log = Log::open(&dir.log_path(), options.clone()).ok().flatten();
+        if let Some((log, _)) = log.filter(|it| it.0.id() == id) {
+            let reader = log.reader();
+            let records = reader.replay(position).into_iter().flatten();
+            let batches = records.map_while(|it| Batch::from_body(0, it.ok()?.1.payload).ok());
+            batches.map_while(|it| it.advance().ok()).for_each(|it| outline.advance(&it));
+        }
+        Some((outline, setbacks))
+    }
+
+    /// Call it after each save, and before the log is trimmed. A failure costs only the second copy.
+    pub fn note_outline(&mut self, dir: &Directory) {
+        if !std::mem::replace(&mut self.is_noted, true) {
+            let _ = OUTLINE.write(dir, &self.to_save());
+        }
     }
 
     pub fn count(&self) -> Count {
@@ -153,13 +189,14 @@ impl Replica {
     pub fn replace(
         &mut self,
         draft: &mut Database,
+        news: Commit,
         outline: FleetState,
         scope: Scope,
     ) -> Result<(), Error> {
         self.log.sync()?;
         (self.outline, self.scope, self.changes) = (outline, scope, self.changes + 1);
         put(draft, &self.to_save())?;
-        self.db.replace_with(draft)?;
+        self.db.replace_and_tell(draft, news)?;
         self.note_saved();
         Ok(())
     }
@@ -193,6 +230,7 @@ impl Replica {
 
     fn note_saved(&mut self) {
         (self.synced, self.saved) = (self.changes, (self.log.end(), Instant::now()));
+        self.is_noted = false;
     }
 
     /// Gives work for another thread, which removes the log that the file no longer needs.

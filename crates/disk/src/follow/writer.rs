@@ -13,7 +13,7 @@ use super::backlog::{Content, Item};
 use super::draft::Draft;
 use super::following::Inner;
 use super::mark::Mark;
-use super::notes::{ANSWERED, DISCARDED, DOUBTED, NARROWED};
+use super::notes::{DISCARDED, DOUBTED, NARROWED, UNPROVEN};
 use super::now;
 use super::replica::Replica;
 use super::room::Room;
@@ -45,6 +45,8 @@ pub(super) struct Writer<'a> {
     room: Room,
     /// See [`NARROWED`].
     is_narrowed: bool,
+    /// The copy was closed only to lose its page journal, so the batches that wait still continue it.
+    keeps_queue: bool,
 }
 
 impl<'a> Writer<'a> {
@@ -62,6 +64,7 @@ impl<'a> Writer<'a> {
             trim: None,
             room: Room::default(),
             is_narrowed: false,
+            keeps_queue: false,
         }
     }
 
@@ -74,7 +77,11 @@ impl<'a> Writer<'a> {
             self.trim.take().map(JoinHandle::join);
             let mut closing = replica.lock().take();
             let place = follower.lock().place();
-            follower.lock().on_closed();
+            self.keeps_queue = matches!(outcome, Ok(true))
+                && follower.lock().has_queued_only(|it| it.bytes().is_some());
+            if !self.keeps_queue {
+                follower.lock().on_closed();
+            }
             hub.change(|ring| ring.cut(None));
             changes.send_replace(());
             self.mark.tend(dir);
@@ -89,14 +96,22 @@ impl<'a> Writer<'a> {
                 Ok(()) => continue,
                 Err(error) => error,
             };
+            if std::mem::take(&mut self.keeps_queue) {
+                follower.lock().on_closed();
+                changes.send_replace(());
+            }
             shared.shown.begin_recovery();
             let is_damaged = matches!(error, Error::Damaged(_));
             if is_damaged {
                 std::mem::replace(&mut self.readers, Readers::open(&shared.db_path)).withdraw();
                 (self.admission, self.may_answer, self.scrub) = (None, false, None);
             }
-            if let Some(it) = closing.filter(|it| is_damaged && !it.outline.is_empty()) {
-                let shown = (it.outline.advance_since(&FleetState::default()), it.setbacks);
+            let is_known = self.inner.discarded.lock().is_some();
+            let remains = || Replica::remains(dir, &shared.options.log).filter(|_| !is_known);
+            let held = closing.map(|it| (it.outline, it.setbacks));
+            let lost = is_damaged.then(|| held.or_else(remains)).flatten();
+            if let Some((outline, setbacks)) = lost.filter(|it| !it.0.is_empty()) {
+                let shown = (outline.advance_since(&FleetState::default()), setbacks);
                 // Without the file it is remembered until the process ends.
                 let _ = DISCARDED.write(dir, &shown);
                 *self.inner.discarded.lock() = Some(shown);
@@ -129,20 +144,19 @@ impl<'a> Writer<'a> {
             replica.probe()?;
         }
         if replica.outline.is_empty() {
-            ANSWERED.remove(dir)?;
+            if !UNPROVEN.is_in(dir) {
+                UNPROVEN.write(dir, &())?;
+            }
             replica.setbacks = self.inner.discarded.lock().as_ref().map_or(0, |it| it.1);
         } else {
             self.forget_discarded()?;
         }
-        let is_trusted = settings.trusts_disk && ANSWERED.is_in(dir);
+        let is_trusted = settings.trusts_disk && !UNPROVEN.is_in(dir);
+        let could_answer = self.may_answer;
         self.may_answer = !replica.outline.is_empty()
             && self.mark.is_reached_by(replica.count()).unwrap_or(is_trusted);
         if self.may_answer {
             self.mark.set(replica.count());
-            if !ANSWERED.is_in(dir) {
-                // Version 0.6.0 made none. Without it, the follower only waits after a boot.
-                let _ = ANSWERED.write(dir, &());
-            }
         }
         self.is_narrowed = NARROWED.is_in(dir);
         replica.db.guard_second_names()?;
@@ -159,7 +173,9 @@ impl<'a> Writer<'a> {
         self.begin_epoch(&replica)?;
         let place = replica.take_place(dir)?;
         let setbacks = self.inner.replica.lock().insert(replica).setbacks;
-        self.inner.follower_opened(self.may_answer, place);
+        if !self.keeps_queue || self.may_answer != could_answer {
+            self.inner.follower_opened(self.may_answer, place);
+        }
         *self.inner.hub.fresh_at.lock() = follower.lock().fresh_at();
         changes.send_replace(());
         condition.send_modify(|it| {
@@ -252,7 +268,7 @@ impl<'a> Writer<'a> {
         *self.inner.hub.fresh_at.lock() = fresh_at;
         if may_answer && !self.may_answer {
             replica.begin_life()?;
-            ANSWERED.write(&self.inner.dir, &())?;
+            UNPROVEN.remove(&self.inner.dir)?;
             self.may_answer = true;
             self.mark.set(replica.count());
             replica.db.set_hidden(false)?;
@@ -310,11 +326,13 @@ impl<'a> Writer<'a> {
             NARROWED.write(&self.inner.dir, &())?;
             self.is_narrowed = true;
         }
-        let swap = || replica.replace(&mut draft.db, outline.clone(), draft.scope.clone());
+        let news = draft.news();
+        let swap = || replica.replace(&mut draft.db, news, outline.clone(), draft.scope.clone());
         self.inner.shared.shown.replace(&outline, swap)?;
         if self.may_answer {
             self.mark.set(replica.count());
         }
+        replica.note_outline(&self.inner.dir);
         self.forget_discarded()?;
         if refused::is_any() {
             DOUBTED.remove(&self.inner.dir)?;
@@ -350,6 +368,7 @@ impl<'a> Writer<'a> {
         dir.check_in_place()?;
         self.mark.tend(dir);
         replica.save_if_due()?;
+        replica.note_outline(dir);
         if replica.db.wal_held_for().is_some() {
             replica.db.look_at_held_read()?;
         }

@@ -6,6 +6,7 @@ mod grants;
 mod holding_back;
 mod protocol;
 mod resuming;
+mod sources;
 
 use std::ops::Deref;
 use std::path::PathBuf;
@@ -289,14 +290,28 @@ async fn a_column_that_is_added_and_then_given_a_computed_default_comes_too() {
 
 /// On a member the stream goes on.
 #[test]
-fn known_issue_a_change_to_another_tables_schema_ends_a_stream_of_updates() {
+fn schema_changes_end_no_stream_of_updates_and_hide_no_row_from_it() {
     let site = Site::up(1, 1);
     let (_, mut updates) = open(&site.at("f0"), "/v1/updates/items", Some(""));
     let member = site.at("n0");
-    site.await_followers(&member.migrate("CREATE TABLE other (k INT PRIMARY KEY)").token());
-    member.write("INSERT INTO items VALUES (1, 0)").ok();
-    let next = updates.next().unwrap();
-    assert!(next.get("error").is_some(), "{next}");
+    let (_, events) = open(&site.at("f0"), "/v1/subscriptions", Some("SELECT id FROM items"));
+    let mut changes = events.filter_map(|it| it.get("change").cloned());
+    let order = |word| site.at("f0").post(&format!("/v1/follow/{word}"), "").ok();
+    let migrations = [
+        "CREATE TABLE other (k INT PRIMARY KEY)",
+        "ALTER TABLE items ADD COLUMN note TEXT",
+        "ALTER TABLE items RENAME COLUMN note TO remark",
+        "CREATE INDEX by_value ON items (value)",
+    ];
+    for (id, ddl) in (1..).zip(migrations) {
+        // So the row comes in the same step as the schema.
+        order("pause");
+        member.migrate(ddl).ok();
+        member.write(&format!("INSERT INTO items (id) VALUES ({id})")).ok();
+        order("resume");
+        assert_eq!(updates.next().unwrap()["notify"], json!(["update", [id]]), "{ddl}");
+        assert_eq!(changes.next().unwrap()[2], json!([id]), "{ddl}");
+    }
 }
 
 #[test]

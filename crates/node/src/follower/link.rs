@@ -14,10 +14,11 @@ use meshrow_core::follow::{
 use meshrow_core::ids::{Micros, SECOND};
 use meshrow_disk::follow::{Backlog, Draft, now};
 use meshrow_schema::Catalog;
+use meshrow_store::refused;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::{Follower, LACKS_TABLES, Members, PROCESS};
+use super::{Follower, LACKS_TABLES, Members, PROCESS, Sources};
 use crate::Node;
 use crate::node::{shortfall, unblock};
 
@@ -32,6 +33,7 @@ const GATHERED_PART: u32 = 1000;
 const GATHERED_BYTES: usize = 1 << 20;
 /// These words come before the name of each table that an upstream refuses.
 const REFUSES: &str = "refuses the table";
+const NOT_FED: &str = "it has heard from no member since this follower began to refuse a table";
 
 pub(crate) struct Link {
     node: Node,
@@ -43,8 +45,8 @@ pub(crate) struct Link {
     scope: Option<Scope>,
     /// What a comparison that failed had fetched.
     unfinished: Option<Draft>,
-    /// The upstream that its rows have come from, if this process knows.
-    source: Option<usize>,
+    /// When it last heard that a table of its own is refused, or else when the process started.
+    doubted_at: Micros,
 }
 
 struct Failure(Ending, String);
@@ -71,7 +73,7 @@ impl Link {
             heard_at: 0,
             scope: None,
             unfinished: None,
-            source: None,
+            doubted_at: now(),
         }
     }
 
@@ -112,25 +114,31 @@ impl Link {
 
     /// Rows that came from an upstream are no better than that one's own.
     async fn heed_refusal(&mut self, upstream: usize, why: String) {
-        if self.source.is_some_and(|it| it != upstream) || !why.contains(REFUSES) {
+        if !self.follower.sources.lock().has(upstream) || !why.contains(REFUSES) {
             return;
         }
         let following = self.follower.following.clone();
         let is_named = move |name: &str| why.contains(&format!("{REFUSES} {name}, because"));
         if !matches!(unblock(move || Ok(following.doubt(is_named))).await, Ok(Ok(false))) {
-            self.unfinished = None;
             self.node.end_live_queries();
+            (self.unfinished, self.doubted_at) = (None, now());
         }
+    }
+
+    async fn change_sources(&self, change: impl FnOnce(&mut Sources) + Send + 'static) {
+        let follower = self.follower.clone();
+        drop(tokio::task::spawn_blocking(move || change(&mut follower.sources.lock())).await);
     }
 
     /// Whether it is to drop the tables that this upstream lacks. That is so once no other offers them,
     /// if they came from this one or if all lack them.
     fn may_narrow(&self, upstream: usize) -> bool {
+        let is_source = self.follower.sources.lock().is_last(upstream);
         let failures = &self.follower.progress.lock().failures;
         let lacks = |why: &Option<String>| why.as_ref().is_some_and(|it| it.contains(LACKS_TABLES));
         failures.iter().all(Option::is_some)
             && lacks(&failures[upstream])
-            && (self.source == Some(upstream) || failures.iter().all(lacks))
+            && (is_source || failures.iter().all(lacks))
     }
 
     fn review_members(&self) {
@@ -162,13 +170,14 @@ impl Link {
             runtime,
             attempt,
             may_narrow,
+            doubted_at: refused::is_any().then_some(self.doubted_at),
             failure: Mutex::default(),
         };
         let mut draft = self.unfinished.take();
         let outcome = unblock(move || Ok((comparison.run(terms, &mut draft), draft))).await;
         let scope;
         (scope, self.unfinished) = outcome.map_err(failed)?;
-        (self.scope, self.source) = (Some(scope?), Some(attempt.upstream));
+        self.scope = Some(scope?);
         Ok(())
     }
 
@@ -183,7 +192,8 @@ impl Link {
         };
         let request = follow::encode(&Request::Stream { place, scope });
         let mut reply = client.ask_upstream(request, SILENCE).await?;
-        (self.unfinished, self.source) = (None, Some(attempt.upstream));
+        self.unfinished = None;
+        self.change_sources(move |it| it.add(attempt.upstream)).await;
         {
             let mut progress = self.follower.progress.lock();
             progress.upstream = Some((attempt.upstream, false));
@@ -209,6 +219,9 @@ impl Link {
                     Frame::Batch(batch) => batches.push(batch),
                     Frame::Members(change) => self.members.show(change).map_err(failed)?,
                     Frame::Beat(beat) => {
+                        if self.follower.sources.lock().has_outgrown_earlier() {
+                            self.change_sources(Sources::forget_earlier).await;
+                        }
                         self.hand_on(attempt, std::mem::take(&mut batches)).await?;
                         if !self.follower.following.with(|it| it.on_beat(attempt, now(), beat)) {
                             return Err(Failure(Ending::Closed, "it is stale".into()));
@@ -265,6 +278,8 @@ struct Comparison {
     runtime: Handle,
     attempt: Attempt,
     may_narrow: bool,
+    /// Present while it refuses a table.
+    doubted_at: Option<Micros>,
     /// Why a question got no answer.
     failure: Mutex<Option<Failure>>,
 }
@@ -274,8 +289,10 @@ impl Comparison {
     fn run(&self, terms: Terms, unfinished: &mut Option<Draft>) -> Result<Scope, Failure> {
         let (following, upstream) = (&self.follower.following, self.attempt.upstream);
         let (own, scope) = following.holdings().map_err(failed)?;
+        self.doubted_at.map(|at| self.check_fed_since(at)).transpose()?;
         let scope = if self.may_narrow { Scope::default() } else { scope };
-        let offer: Offer = self.ask(&Request::Hello(terms.hello(&own, scope)))?;
+        let mut offer: Offer = self.ask(&Request::Hello(terms.hello(&own, scope)))?;
+        let patches = std::mem::take(&mut offer.patches);
         let (offered_at, outline) = (now(), FleetState::from(&offer.outline));
         let goes_back =
             terms.judge(&own, &outline).map_err(|it| failed(shortfall(it).unwrap_or_default()))?;
@@ -284,6 +301,7 @@ impl Comparison {
         self.follower.progress.lock().upstream = Some((upstream, true));
         let failed_here = |error: &dyn std::fmt::Display| {
             self.follower.progress.lock().is_stuck = true;
+            self.give_back(&offer);
             failed(format!("the comparison failed here: {error}"))
         };
         let draft = following.draft(&offer.scope, unfinished.take());
@@ -296,7 +314,7 @@ impl Comparison {
                 },
             )
         };
-        let outcome = draft.compare(&catalog, offer.patches, &ask);
+        let outcome = draft.compare(&catalog, patches, &ask);
         self.follower.progress.lock().tables_read += std::mem::take(&mut draft.tables_read);
         if let Err(error) = outcome {
             let failure = self.failure.lock().take();
@@ -304,10 +322,30 @@ impl Comparison {
             return Err(failure.unwrap_or_else(|| failed_here(&error)));
         }
         let item = draft.finish(outline, goes_back);
+        let mut sources = self.follower.sources.lock();
+        sources.add(upstream);
+        if own.is_empty() || self.doubted_at.is_some() {
+            sources.forget_earlier();
+        }
+        drop(sources);
         following.with(|it| it.on_compared(self.attempt, offered_at, offer.place, item));
         self.follower.progress.lock().comparisons += 1;
         tracing::info!("compared its rows in {:.1?}", Duration::from_micros(now() - offered_at));
         Ok(offer.scope)
+    }
+
+    /// A follower that no member has fed since then may have the same wrong rows, and not know yet.
+    fn check_fed_since(&self, doubted_at: Micros) -> Result<(), Failure> {
+        let asked_at = now();
+        let Fitness { is_member, stale } = self.ask(&Request::Probe)?;
+        let is_fed = is_member || stale.is_some_and(|it| doubted_at + it <= asked_at);
+        is_fed.then_some(()).ok_or_else(|| failed(NOT_FED))
+    }
+
+    /// An upstream keeps a moment for each follower that has yet to ask for the stream after it.
+    fn give_back(&self, Offer { place, scope, .. }: &Offer) {
+        let request = follow::encode(&Request::Stream { place: *place, scope: scope.clone() });
+        drop(self.runtime.block_on(self.client.ask_upstream(request, SILENCE)));
     }
 
     fn ask<T: serde::de::DeserializeOwned>(&self, request: &Request) -> Result<T, Failure> {

@@ -7,6 +7,7 @@ mod lag;
 mod link;
 mod members;
 mod settings;
+mod sources;
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -20,6 +21,7 @@ pub(crate) use self::lag::Lag;
 pub(crate) use self::link::Link;
 pub(crate) use self::members::{Members, encode_members};
 pub use self::settings::Follow;
+use self::sources::Sources;
 
 /// The PostgreSQL port knows it by these words.
 pub const READ_ONLY: &str = "permission denied: this node is a follower";
@@ -50,6 +52,7 @@ pub(crate) struct Follower {
     pub clients: Mutex<Vec<Client>>,
     pub progress: Mutex<Progress>,
     pub lag: Arc<Lag>,
+    sources: Mutex<Sources>,
 }
 
 #[derive(Clone, Default)]
@@ -69,7 +72,9 @@ impl Follower {
     pub fn new(following: Following, follow: &Follow, lag: Arc<Lag>) -> anyhow::Result<Self> {
         let progress =
             Progress { failures: vec![None; follow.upstreams.len()], ..Progress::default() };
-        Ok(Self { following, clients: follow.clients()?.into(), progress: progress.into(), lag })
+        let sources = Sources::recall(following.clone(), follow.upstreams.clone()).into();
+        let clients = follow.clients()?.into();
+        Ok(Self { following, clients, progress: progress.into(), lag, sources })
     }
 
     pub fn staleness(&self) -> Option<Duration> {

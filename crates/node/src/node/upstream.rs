@@ -21,6 +21,9 @@ use crate::host::Running;
 
 /// The moments that are kept at one time. While all are in use, newcomers wait and share the next.
 const MOMENTS: usize = 3;
+/// One more is for followers that have lost their stream, as at a schema change. They mostly need it
+/// only briefly, so after this long the next of them may replace it.
+const SPARE_FOR: Duration = Duration::from_secs(3);
 /// A follower that has neither asked nor finished for this long may lose its moment to a newcomer. It
 /// keeps what it has fetched.
 const IN_USE_FOR: Duration = Duration::from_secs(10);
@@ -160,6 +163,10 @@ impl Node {
         while self.0.disk.with_fleet_state(check).is_err() && arrived.elapsed() < AHEAD {
             tokio::time::sleep(AHEAD / 20).await;
         }
+        if refused::is_any() {
+            // Its followers must hear of that, whatever else keeps them from it.
+            check_served(self.schema().await?.catalog(), caller)?;
+        }
         self.0.disk.with_fleet_state(check)?;
         if let Some(most) = hello.max_stale.map(Duration::from_micros) {
             self.note_staleness().await;
@@ -172,7 +179,7 @@ impl Node {
         }
         let is_recent = |it: &Open| !hello.wants_present && it.began.lock().elapsed() < OFFERED_FOR;
         let covered = Instant::now();
-        let open = self.moment(|it| {
+        let open = self.moment(hello.since.is_some(), |it| {
             *it.began.lock() >= covered || is_recent(it) && check(&it.moment.outline).is_ok()
         });
         let (open, caller) = (open.await?, caller.clone());
@@ -204,7 +211,11 @@ impl Node {
     }
 
     /// All who wait share the next moment.
-    async fn moment(&self, suits: impl Fn(&Open) -> bool) -> Result<Arc<Open>, ApiError> {
+    async fn moment(
+        &self,
+        was_streaming: bool,
+        suits: impl Fn(&Open) -> bool,
+    ) -> Result<Arc<Open>, ApiError> {
         let Followers { upstream, moments, freezing, .. } = &self.0.followers;
         let latest = || moments.lock().last().cloned();
         let found = || {
@@ -216,16 +227,25 @@ impl Node {
             return Ok(open);
         }
         let give_up = Instant::now() + WAIT_FOR_MOMENT;
-        let _turn = freezing.lock().await;
-        if let Some(open) = found() {
-            return Ok(open);
-        }
-        while moments.lock().iter().filter(|it| it.is_in_use()).count() >= MOMENTS {
-            if Instant::now() > give_up {
+        let has_room = || {
+            let moments = moments.lock();
+            let in_use = Vec::from_iter(moments.iter().filter(|it| it.is_in_use()));
+            let is_spare_free =
+                || in_use.get(MOMENTS).is_none_or(|it| it.began.lock().elapsed() >= SPARE_FOR);
+            in_use.len() < MOMENTS || was_streaming && is_spare_free()
+        };
+        let _turn = loop {
+            let turn = freezing.lock().await;
+            if let Some(open) = found() {
+                return Ok(open);
+            } else if has_room() {
+                break turn;
+            } else if Instant::now() > give_up {
                 return Err(ApiError::new(Code::Overloaded, BUSY));
             }
+            drop(turn);
             tokio::time::sleep(LOOK_EVERY).await;
-        }
+        };
         if let Some(began) = latest().map(|it| *it.began.lock()) {
             tokio::time::sleep_until((began + GAP).into()).await;
         }
@@ -250,6 +270,7 @@ impl Node {
             let Some(idlest) = idle.min_by_key(|at| *moments[*at].used_at.lock()) else { break };
             moments.remove(idlest);
         }
+        moments.truncate(MOMENTS);
         moments.push(open.clone());
         Ok(open)
     }

@@ -186,11 +186,16 @@ impl Database {
 
     /// The same in one call, for any other database. Readers see the new state only once it is durable.
     pub fn replace_with(&mut self, other: &Self) -> Result<()> {
+        self.replace_and_tell(other, Commit::of_anything())
+    }
+
+    /// The same, where `news` says how the other's rows differ.
+    pub fn replace_and_tell(&mut self, other: &Self, news: Commit) -> Result<()> {
         let mut shadow = Self::over(other.pages()?, &self.dir)?;
         shadow.lost_inserts = other.lost_inserts;
         let publication =
             Publication::begin(&self.conn, &self.path, shadow.pages()?, Durability::Synced)?;
-        self.publish(publication, &mut shadow, Commit::of_anything())
+        self.publish(publication, &mut shadow, news)
     }
 
     /// Its pages, as last committed.

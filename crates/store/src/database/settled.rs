@@ -32,17 +32,18 @@ impl Database {
     }
 
     /// Does what [`meshrow_schema::conform`] says, between batches.
-    pub fn conform(&mut self, catalog: &Catalog) -> Result<()> {
+    pub fn conform(&mut self, catalog: &Catalog) -> Result<bool> {
         if *self.catalog == *catalog {
-            return Ok(());
+            return Ok(true);
         }
         self.begin()?;
         self.batch.push(Step::Unrepeatable);
         self.direct.begin_sql()?;
         self.sandbox.triggers.detach(&self.conn)?;
-        file::with_room_to_sort(&self.conn, || meshrow_schema::conform(&self.conn, catalog))??;
+        let has_kept_rows =
+            file::with_room_to_sort(&self.conn, || meshrow_schema::conform(&self.conn, catalog))??;
         self.adopt(catalog.clone())?;
-        self.commit()
+        self.commit().map(|()| has_kept_rows)
     }
 }
 

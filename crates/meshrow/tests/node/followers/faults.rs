@@ -305,6 +305,21 @@ fn a_damaged_copy_is_not_replaced_by_one_that_lacks_a_write_unless_it_says_so() 
 }
 
 #[test]
+fn a_copy_that_no_longer_opens_still_tells_which_writes_it_has_shown() {
+    let (site, follower) = site_with_a_lone_write();
+    site.kill("f0").unwrap();
+    let file = site.file("f0");
+    fs::write(&file, vec![0xa5; file.metadata().unwrap().len() as usize]).unwrap();
+    fs::write(file.with_extension("db-wal"), "").unwrap();
+    warns(&site.launch("f0"), "lacks writes that the follower has shown");
+    follower.query("", "SELECT * FROM items").refused(503, "not_ready", "catch up");
+    follower.post("/v1/follow/rewind", "").ok();
+    follower.await_health();
+    assert_eq!(follower.rows("SELECT id FROM items"), json!([[2]]));
+    assert_eq!(following(&follower)["setbacks"], 1);
+}
+
+#[test]
 fn a_trusted_disk_that_has_never_caught_up_still_waits_after_a_restart() {
     let fleet = TestFleet::up(3, 1);
     crate::members::await_voters(&fleet, 3);

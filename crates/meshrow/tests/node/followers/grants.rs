@@ -6,7 +6,7 @@ use std::path::Path;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use super::Site;
+use super::{Site, following};
 use crate::grants::{As, TAIL};
 use crate::harness::{eventually, numbers};
 use crate::process::Process;
@@ -163,6 +163,47 @@ fn it_drops_a_table_that_its_only_upstream_has_lost() {
     let routes = last.http.post(&write(&site, 5000), json!("SELECT count(*) FROM routes"));
     assert_eq!(routes.rows(), json!([[4000]]));
     eventually("no file has any of it", || holders(dir.path(), "SECRETKEY").is_empty());
+}
+
+#[test]
+fn it_remembers_through_a_restart_which_upstream_a_lost_table_came_from() {
+    let site = site(1);
+    let (dir, token) = (tempfile::tempdir().unwrap(), format!("--access-token=edge{TAIL}"));
+    let other = Site::up(1, 0);
+    let follow = format!("--follow={},{}", site.at("f0").url, other.at("n0").url);
+    other.kill("n0").unwrap();
+    let mut last = Process::start(dir.path(), &[&follow, &token]);
+    last.http.await_health();
+    last.http.post(&write(&site, 0), json!("SELECT * FROM certs")).rows();
+    last.terminate();
+    reload(&site, "n0", &tokens("routes"));
+    let first = site.at("f0");
+    eventually("its upstream loses it", || {
+        As(&first, "ops").post("/v1/queries", json!("SELECT * FROM certs")).status == 400
+    });
+    let last = Process::start(dir.path(), &[&follow, &token]);
+    eventually("the table goes", || last.http.query("", "SELECT * FROM certs").status == 400);
+}
+
+#[test]
+fn a_delayed_follower_keeps_its_queue_while_it_forgets_a_table() {
+    let (site, dir) = (site(0), tempfile::tempdir().unwrap());
+    let (follow, token) =
+        (format!("--follow={}", site.at("n0").url), format!("--access-token=edge{TAIL}"));
+    let before = write(&site, 0);
+    let node = Process::start(dir.path(), &[&follow, &token, "--delay=3s"]);
+    node.http.await_health();
+    node.http.post(&before, json!("SELECT * FROM certs")).rows();
+    let comparisons = following(&node.http)["comparisons"].as_u64().unwrap();
+    reload(&site, "n0", &tokens("routes"));
+    eventually("it has forgotten the table", || {
+        As(&site.at("n0"), "ops").write("REPLACE INTO routes VALUES (0, random())").ok();
+        node.http.query("", "SELECT * FROM certs").status == 400
+            && !dir.path().join("narrowed").exists()
+    });
+    node.http.post(&write(&site, 5000), json!("SELECT 1")).rows();
+    assert_eq!(following(&node.http)["comparisons"], comparisons + 1);
+    assert_eq!(holders(dir.path(), "SECRETKEY"), "");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::{Site, following, grants};
 use crate::grants::{As, TAIL};
-use crate::harness::{Http, TestFleet, eventually};
+use crate::harness::{Http, StopOnDrop, TestFleet, eventually};
 use crate::process::Process;
 
 /// Gives `None` for a refusal. A node with no tokens ignores the one that this sends.
@@ -51,6 +51,37 @@ fn a_newcomer_takes_no_moment_that_is_in_use() {
     });
     assert!(are_kept());
     eventually("one that is idle makes way", || write_and_greet().is_some());
+}
+
+#[test]
+fn slow_copies_do_not_keep_a_schema_change_from_a_follower_that_was_streaming() {
+    let site = Site::up(1, 1);
+    let member = site.at("n0");
+    let stop = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _stop = StopOnDrop(&stop);
+        for _ in 0..3 {
+            member.write("REPLACE INTO items VALUES (1, random())").ok();
+            let mut offer = None;
+            eventually("it is offered a moment", || {
+                offer = greet(&member, Hello::default());
+                offer.is_some()
+            });
+            let (offer, member, stop) = (offer.unwrap(), &member, &stop);
+            scope.spawn(move || {
+                while !stop.load(SeqCst) {
+                    assert!(is_kept(member, &offer));
+                    thread::sleep(Duration::from_millis(100));
+                }
+            });
+        }
+        // A stream that begins at a moment's own place counts as one of its users having finished.
+        site.await_followers(&member.write("DELETE FROM items").token());
+        for table in ["one", "two"] {
+            let ddl = format!("CREATE TABLE {table} (k INT PRIMARY KEY)");
+            site.await_followers(&member.migrate(&ddl).token());
+        }
+    });
 }
 
 #[test]

@@ -14,7 +14,9 @@ use crate::ids::{Address, MemberId, Micros, SECOND};
 /// A phase that needs particular members to answer gives up on them after this long.
 const PATIENCE: Micros = 3 * SECOND;
 /// How long a forced attempt listens for survivors.
-pub(super) const SURVEY: Micros = 3 * SECOND;
+pub const SURVEY: Micros = 3 * SECOND;
+/// How long it listens for one that shows signs of life. A member that has just stopped takes less to seem so.
+const LONGEST_SURVEY: Micros = 4 * SURVEY;
 
 #[derive(Debug)]
 enum Phase {
@@ -27,7 +29,7 @@ enum Phase {
     Accept,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Survey {
     /// The members that must answer, and have not shown by a summary that they hold no later decree.
     pub awaited: BTreeSet<MemberId>,
@@ -35,6 +37,8 @@ pub(super) struct Survey {
     pub ahead: Option<Address>,
     /// Voters whose summaries have shown them running, and in this slot. Only an answer shows their votes.
     pub running: BTreeMap<MemberId, Address>,
+    /// Members that force takes to be gone, though they show signs of life.
+    pub alive: BTreeMap<MemberId, Address>,
 }
 
 /// What consensus must know after a step.
@@ -56,6 +60,8 @@ pub(super) enum Progress {
     Behind(Address),
     /// A forced attempt got no answer from the voter that runs at this address.
     Voiceless(Address),
+    /// A forced attempt got no answer from the member at this address, which shows other signs of life.
+    Alive(Address),
 }
 
 #[derive(Debug)]
@@ -117,7 +123,7 @@ impl Attempt {
         let quorum_round = out.quorum_round(now, slot, Ballot::default(), None, &members | &voters);
         let quorum = majority(voters.len());
         Self {
-            phase: Phase::Survey(Survey { awaited, ahead: None, running: BTreeMap::new() }),
+            phase: Phase::Survey(Survey { awaited, ..Survey::default() }),
             quorum_round,
             acceptors: voters,
             quorum,
@@ -185,12 +191,20 @@ impl Attempt {
         if !blocked && voters.filter(|(_, answer)| answer.recovered).count() >= self.quorum {
             return Progress::MajorityAnswers;
         }
+        // This node was paused, so the silence was its own.
+        if now > quorum_round.resend_at + SURVEY / 2 {
+            return Progress::Failed(Ballot::default());
+        }
         if now < quorum_round.started + SURVEY {
             return Progress::Waiting;
         }
         let heard: BTreeSet<_> =
             quorum_round.answers.keys().chain(quorum_round.elsewhere.keys()).copied().collect();
-        if let Phase::Survey(Survey { awaited, ahead, running }) = &self.phase {
+        if let Phase::Survey(Survey { awaited, ahead, running, alive }) = &self.phase {
+            if let Some((_, member)) = alive.iter().find(|(id, _)| !heard.contains(id)) {
+                let is_over = now >= quorum_round.started + LONGEST_SURVEY;
+                return if is_over { Progress::Alive(*member) } else { Progress::Waiting };
+            }
             if !awaited.is_subset(&heard) {
                 return Progress::Unheard(awaited.difference(&heard).copied().collect());
             }

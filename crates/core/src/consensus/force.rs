@@ -17,7 +17,8 @@ impl Consensus {
     /// Passes a decree with the voters that are left, when most are gone for good. The decree
     /// should unseat those. It is refused while a majority answers, and it first waits for any
     /// newer decree that a member holds and finishes any value that a survivor accepted.
-    /// So it is also refused while any member is silent that is neither a voter nor among the `gone`.
+    /// So it is also refused while any member is silent that is neither a voter nor among the `gone`, and while any
+    /// of those shows signs of life without answering.
     ///
     /// If the missing voters are only cut off, they can decide the same number differently. The
     /// two sides then ignore each other until one retires the other's members.
@@ -61,6 +62,27 @@ impl Consensus {
         {
             survey.running.insert(member, address);
         }
+    }
+
+    /// These members of this side show signs of life. A slow one can still decide with others that are
+    /// as slow, so force needs its answer, even if it was told that this member is gone.
+    pub fn on_alive(
+        &mut self,
+        members: impl Iterator<Item = (MemberId, Address)>,
+        voters: &[MemberId],
+    ) {
+        if let Some(request) = self.requests.front().filter(|it| !it.justified)
+            && let Some(survey) = self.attempt.as_mut().and_then(Attempt::as_survey)
+        {
+            survey.alive = members
+                .filter(|(id, _)| voters.contains(id) || request.gone.contains(id))
+                .collect();
+        }
+    }
+
+    /// Whether a forced request is waiting.
+    pub fn is_forcing(&self) -> bool {
+        self.requests.front().is_some_and(|it| it.forced)
     }
 
     /// If a survey has run long enough for answers to come, the members that have given none.

@@ -30,6 +30,7 @@ mod voter;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+pub use attempt::SURVEY;
 pub use choose::{Candidate, Presence, desired_voters};
 pub use doubt::Doubt;
 pub use force::{FORCE_RISK, FORCE_TIMEOUT};
@@ -421,8 +422,7 @@ impl Consensus {
             Some(Request { decree: Decree::Seal(_), .. }) => self.out.large_proposal.expected_until,
             Some(_) => 0,
         };
-        let is_forced = self.requests.front().is_some_and(|request| request.forced);
-        Some(wanted.max(self.rest_until).max(if is_forced { 0 } else { self.rival.1 }))
+        Some(wanted.max(self.rest_until).max(if self.is_forcing() { 0 } else { self.rival.1 }))
     }
 
     /// Drops an attempt that nobody wants any more, and starts one that is due.
@@ -433,7 +433,7 @@ impl Consensus {
             let quiet = ORPHAN + self.out.large_proposal.delay();
             self.finish_at = Some(now + quiet + self.out.rng.u64(..quiet));
         }
-        let forcing = self.requests.front().is_some_and(|request| request.forced);
+        let forcing = self.is_forcing();
         // Fetching a large value can outlast a request, and the next would have to begin again.
         let wanted =
             holds_value || !self.requests.is_empty() || self.out.large_proposal.delay() > 0;
@@ -520,6 +520,7 @@ impl Consensus {
             Progress::Unheard(members) => self.refuse_force(Refusal::Unheard(members)),
             Progress::Behind(peer) => self.refuse_force(Refusal::Behind(peer)),
             Progress::Voiceless(voter) => self.refuse_force(Refusal::Voiceless(voter)),
+            Progress::Alive(member) => self.refuse_force(Refusal::Alive(member)),
         }
         self.attempt = None;
     }

@@ -36,6 +36,10 @@ pub enum Refusal {
     )]
     Voiceless(Address),
     #[error(
+        "nothing changed: the node at {0} is still running, and is only slow or partly cut off, so force could fork the fleet. Mend its network or its load. If it is to go, stop it first"
+    )]
+    Alive(Address),
+    #[error(
         "nothing changed: the voters agreed on a decree that this node cannot apply: a seal, after which a rolled-back disk spread older writes; if every node says so, retire that disk's member with force"
     )]
     Blocked,

@@ -58,6 +58,7 @@ impl Engine {
         }
         self.node.overlay.heard(steady, from);
         self.leaving.on_heard(member);
+        self.surveyor.on_frame(&self.consensus, steady, from, member);
         self.on_message(now, (from, member), message);
     }
 
@@ -82,7 +83,7 @@ impl Engine {
             Message::VersionVector { summary, ask, reply } => {
                 self.handover.on_reply(member, reply.as_ref(), self.node.origin);
                 self.fork.note_side(&mut self.node, steady, (from, member), &summary);
-                self.ahead.note_decree_of(
+                self.surveyor.note_decree_of(
                     &self.node,
                     &mut self.consensus,
                     &self.fork,

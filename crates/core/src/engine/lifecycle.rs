@@ -35,7 +35,7 @@ impl Engine {
                 self.leaving.tick(&mut self.node, &mut self.consensus, &self.handover, steady);
                 let staleness = self.freshness.staleness(&self.node, &self.consensus, now);
                 self.liveness.tick(&mut self.node, steady, staleness);
-                self.ahead.help_survey(&mut self.node, &mut self.consensus, steady);
+                self.surveyor.help_survey(&mut self.node, &mut self.consensus, &self.fork, steady);
             }
             // Until others are seated, the loss of this one disk would stop all joins.
             let awaits_seats = self.node.durable.is_indispensable(self.node.member)

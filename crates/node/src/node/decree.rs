@@ -111,6 +111,7 @@ impl Node {
             | Refusal::Unheard(_)
             | Refusal::Behind(_)
             | Refusal::Voiceless(_)
+            | Refusal::Alive(_)
             | Refusal::Blocked => Code::Conflict,
             Refusal::Undecided => Code::UnknownOutcome,
         };

@@ -354,6 +354,7 @@ impl World {
             Err(Refusal::Unheard(_)) => "reply: members unheard",
             Err(Refusal::Behind(_)) => "reply: a peer has later decrees",
             Err(Refusal::Voiceless(_)) => "reply: a running voter has no voice",
+            Err(Refusal::Alive(_)) => "reply: a named member shows signs of life",
             Err(Refusal::Undecided) => "reply: undecided",
         });
         match &result {

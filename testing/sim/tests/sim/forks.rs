@@ -31,23 +31,46 @@ fn fork(world: &mut World) -> Outcome {
     Ok(())
 }
 
-/// No answer to the survey comes in time, as behind a slow link, but the voters' writes do arrive.
+/// No answer to the survey comes, but the voters' frames do, or only the writes that another member passes on.
 #[test]
-fn known_issue_force_passes_against_voters_that_are_heard_from_and_forks_the_fleet() -> Outcome {
-    let world = &mut World::new(0, Settings::default(), [&meshrow_geo::regions()[0]; 5]);
-    world.run(6 * SECOND)?;
-    world.network.cut(FORCED.into(), MAJORITY.into(), false);
-    let request = world.force(3);
-    world.run(SECOND)?;
-    for host in MAJORITY {
-        world.commit(host, Upsert(1, host as i64))?;
+fn force_is_refused_against_voters_that_are_heard_from() {
+    for is_direct in [true, false] {
+        play(5, |world| {
+            let asker = if is_direct { &FORCED[..] } else { &[3] };
+            world.network.cut(asker.iter().copied().collect(), MAJORITY.into(), !is_direct);
+            world.run(10 * SECOND)?;
+            let request = world.force(3);
+            for key in 0..15 {
+                if !is_direct {
+                    world.commit(0, Upsert(1, key))?;
+                }
+                world.run(SECOND)?;
+            }
+            let reply = world.reply_to(request)?;
+            let is_refused =
+                matches!(reply, Some(Err(Refusal::Alive(_) | Refusal::MajorityAnswers)));
+            assert!(is_refused, "{reply:?}");
+            world.must_change_schema(0)
+        });
     }
-    assert!(MAJORITY.iter().all(|it| world.holders(*it as i64).contains(&3)), "they are unheard");
-    assert!(!world.outcomes.contains_key(&request.unwrap()), "the survey is over");
-    assert!(matches!(world.reply_to(request)?, Some(Ok(_))), "force is refused");
-    world.must_change_schema(0)?;
-    world.heal();
-    world.until("forked", |world| world.knows_of_a_fork(0))
+}
+
+#[test]
+fn a_survey_waits_for_voters_that_seem_alive_until_they_answer_or_fall_silent() {
+    for do_answer in [true, false] {
+        play(5, |world| {
+            world.network.cut(FORCED.into(), MAJORITY.into(), false);
+            let request = world.force(3);
+            world.run(5 * SECOND)?;
+            if !do_answer {
+                MAJORITY.into_iter().for_each(|host| drop(world.destroy(host)));
+            }
+            world.heal();
+            let refusal = world.reply_to(request)?.expect("it answers").err();
+            assert_eq!(refusal, do_answer.then_some(Refusal::MajorityAnswers));
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -26,6 +26,7 @@ pub use sql::caller::refused;
 pub use sql::caller::{Caller, Grants, Role, Tables};
 pub use sql::describe::{Describer, Description};
 pub use sql::forwarded::{Decision, Forwarded, MAX_FORWARDED_BYTES};
+pub use sql::keyed::named::NamedRows;
 pub use sql::keyed::{ChangedKeys, Evaluation, Evaluators};
 pub use sql::leases::{check_leases, judge_leases_by};
 pub use sql::limits::{Limits, MAX_STATEMENT_BYTES};

@@ -43,11 +43,11 @@ pub use meshrow_sql::{
     Amended, Borrower, CHECK_ONLY, Caller, ChangedKeys, Claimed, Collected, Column, Commit,
     Connected, Decision, Describer, Description, Evaluation, Evaluators, Feed, Follower, Forwarded,
     Grants, Hold, Holds, Input, KeyedTable, Keys, Limits, Line, Live, Lives, Local,
-    MAX_FORWARDED_BYTES, MAX_STATEMENT_BYTES, MEMBERS_TABLE, MemberRow, Memo, Moment, Need, OldRow,
-    OldRows, Passing, Pin, Readers, Record, Rehearsal, Rehearsals, Request, Rivals, Role, Route,
-    Routing, RowSink, SCHEMA_CHANGED, Schema, Script, Seen, Sequencer, ShadowMaker, SlowWrite,
-    Statements, Step, Tables, Touch, Workspace, check_leases, claimed, judge_leases_by, members,
-    only_the_leader_writes, pin_members, refused, set_members, timed_out,
+    MAX_FORWARDED_BYTES, MAX_STATEMENT_BYTES, MEMBERS_TABLE, MemberRow, Memo, Moment, NamedRows,
+    Need, OldRow, OldRows, Passing, Pin, Readers, Record, Rehearsal, Rehearsals, Request, Rivals,
+    Role, Route, Routing, RowSink, SCHEMA_CHANGED, Schema, Script, Seen, Sequencer, ShadowMaker,
+    SlowWrite, Statements, Step, Tables, Touch, Workspace, check_leases, claimed, judge_leases_by,
+    members, only_the_leader_writes, pin_members, refused, set_members, timed_out,
 };
 use meshrow_sql::{read, sql, workspace};
 pub use meshrow_tables::{

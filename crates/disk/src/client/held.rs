@@ -1,12 +1,11 @@
-//! [Holds](meshrow_store::Holds) the plain tables that one of this node's transactions uses on the leader.
+//! [Holds](meshrow_store::Holds) the plain rows that one of this node's transactions uses on the leader.
 
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meshrow_core::rows::TableId;
 use meshrow_model::{ApiError, Code};
-use meshrow_store::{Hold, Request};
+use meshrow_store::{Hold, NamedRows, Request};
 use tokio::runtime::Handle;
 
 use crate::Disk;
@@ -16,19 +15,19 @@ use crate::writer::queue::{Terms, Work};
 /// Between tries to get a place among the writer's writes.
 const PAUSE: Duration = Duration::from_millis(10);
 
-/// While it lives, this node's writes to some tables wait.
-pub struct HeldTables {
+/// While it lives, this node's writes to some rows wait.
+pub struct HeldRows {
     shared: Arc<Shared>,
     /// Present until it is dropped.
     hold: Option<Hold>,
 }
 
 impl Disk {
-    /// Returns once every write of this node's that changes these tables has either committed, or waits.
-    pub async fn hold(&self, tables: Vec<TableId>) -> Result<HeldTables, ApiError> {
-        let hold = self.shared.holds.for_claim(tables);
+    /// Returns once every write of this node's that changes these rows has either committed, or waits.
+    pub async fn hold(&self, rows: NamedRows) -> Result<HeldRows, ApiError> {
+        let hold = self.shared.holds.for_claim(rows);
         poll_fn(|context| hold.poll(context.waker())).await;
-        let held = HeldTables { shared: self.shared.clone(), hold: Some(hold) };
+        let held = HeldRows { shared: self.shared.clone(), hold: Some(hold) };
         await_turn(&self.shared).await.map(|()| held)
     }
 }
@@ -40,7 +39,7 @@ async fn await_turn(shared: &Shared) -> Result<(), ApiError> {
     answer.await.map_err(|_| shared.queue.lock().refusal())?.map(drop)
 }
 
-impl Drop for HeldTables {
+impl Drop for HeldRows {
     fn drop(&mut self) {
         let Some(hold) = self.hold.take().filter(Hold::yield_to_writes) else { return };
         let shared = self.shared.clone();

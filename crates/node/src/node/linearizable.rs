@@ -7,10 +7,9 @@ use bytes::Bytes;
 use meshrow_api::{ApiError, Code};
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, OriginId};
-use meshrow_core::rows::TableId;
 use meshrow_core::term::{self, Answer};
 use meshrow_disk::{Found, Written, time_of_key};
-use meshrow_store::{Caller, Decision, Forwarded, Request, SCHEMA_CHANGED, Schema};
+use meshrow_store::{Caller, Decision, Forwarded, NamedRows, Request, SCHEMA_CHANGED, Schema};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -40,14 +39,14 @@ impl Default for Waiting {
 pub(crate) struct ClaimId(pub Arc<OnceLock<(OriginId, u64)>>);
 
 /// A request that the engine has taken. Dropping it withdraws it. If that comes too late, it keeps its room and its
-/// tables until it is answered, and its caller pays for its rows all the same.
+/// hold until it is answered, and its caller pays for its rows all the same.
 struct Claim<'a> {
     node: &'a Node,
     caller: &'a Caller,
     id: ClaimId,
     /// Until the answer has come.
     due: Option<(oneshot::Receiver<Answer>, OwnedSemaphorePermit)>,
-    /// Its hold on plain tables.
+    /// Its hold on plain rows.
     held: Option<Box<dyn Send>>,
 }
 
@@ -98,20 +97,6 @@ fn paid_for(answer: Answer, caller: &Caller) -> Result<Decision, ApiError> {
         Answer::NoMajority => Err(not_written()),
         Answer::Unknown => Err(undecided()),
     }
-}
-
-/// The plain tables that a transaction uses, if it writes any of them.
-fn tables_to_hold(request: &Request, schema: &Schema) -> Result<Vec<TableId>, ApiError> {
-    let (mut tables, mut writes_any) = (Vec::new(), false);
-    let plain = |name: &String| schema.catalog().table(name).filter(|it| !it.is_linearizable());
-    for sql in request.sql() {
-        let footprint = schema.routing().footprint(sql)?;
-        writes_any |= footprint.written.as_ref().and_then(plain).is_some();
-        tables.extend(footprint.tables.iter().filter_map(plain).map(|it| it.id));
-    }
-    tables.sort_unstable();
-    tables.dedup();
-    Ok(if writes_any { tables } else { Vec::new() })
 }
 
 fn not_written() -> ApiError {
@@ -211,9 +196,8 @@ impl Node {
         };
         let mut held = None;
         if forwarded.is_mixed() {
-            let tables = aside_if(is_slow, || tables_to_hold(request, schema))?;
-            if !tables.is_empty() {
-                let hold = self.hold_once_spread(tables, &after, schema);
+            if let Some(rows) = aside_if(is_slow, || NamedRows::of(request, schema))? {
+                let hold = self.hold_once_spread(rows, &after, schema);
                 held = Some(cancel.within(*timeout, hold).await??);
             }
             after.extend(self.0.disk.shown_frontier());
@@ -235,16 +219,16 @@ impl Node {
         Ok(Written { results, txn, token, changed, bytes, found, repeated })
     }
 
-    /// Holds a claim's plain tables. If the claim would then wait for large writes to spread, this lets go, and has
+    /// Holds a claim's plain rows. If the claim would then wait for large writes to spread, this lets go, and has
     /// a request that changes nothing wait in its place.
     async fn hold_once_spread(
         &self,
-        tables: Vec<TableId>,
+        rows: NamedRows,
         causes: &[HlcTimestamp],
         schema: &Schema,
     ) -> Result<Box<dyn Send>, ApiError> {
         for _ in 0..MAX_STAND_INS {
-            let held = self.0.disk.hold(tables.clone()).await?;
+            let held = self.0.disk.hold(rows.clone()).await?;
             let mut after = causes.to_vec();
             after.extend(self.0.disk.shown_frontier());
             let asked = after.clone();
@@ -260,7 +244,7 @@ impl Node {
                 return Err(not_written());
             }
         }
-        Ok(Box::new(self.0.disk.hold(tables).await?))
+        Ok(Box::new(self.0.disk.hold(rows).await?))
     }
 
     fn forward<'a>(

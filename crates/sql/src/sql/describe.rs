@@ -3,10 +3,13 @@
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use meshrow_core::rows::TableId;
+use meshrow_model::Statement;
 use meshrow_schema::Catalog;
 use rusqlite::Connection;
 use rusqlite::hooks::AuthAction;
 
+use crate::sql::keyed::{Calculator, Rules, named};
 use crate::sql::sandbox::Sandbox;
 use crate::{Footprint, Result};
 
@@ -47,6 +50,7 @@ pub struct Describer {
     conn: Connection,
     /// The table of each b-tree, by its first page.
     owners: HashMap<i64, String>,
+    rules: HashMap<TableId, Rules>,
 }
 
 impl Describer {
@@ -57,7 +61,12 @@ impl Describer {
             .prepare("SELECT rootpage, tbl_name FROM sqlite_schema WHERE rootpage")?)
         .query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?
         .collect::<Result<_, _>>()?;
-        Ok(Self { sandbox: Sandbox::install(&mut conn, false)?, conn, owners })
+        Ok(Self {
+            sandbox: Sandbox::install(&mut conn, false)?,
+            conn,
+            owners,
+            rules: HashMap::default(),
+        })
     }
 
     /// It goes by the compiled program. The authorizer would miss a table that is read only through `USING`.
@@ -69,6 +78,16 @@ impl Describer {
         tables.sort();
         tables.dedup();
         Ok(Footprint { tables, written })
+    }
+
+    /// See [`named::keys`].
+    pub(crate) fn keys(
+        &mut self,
+        catalog: &Catalog,
+        of: &Statement,
+    ) -> Option<(TableId, Vec<u64>)> {
+        let mut calculator = Calculator { sandbox: &mut self.sandbox, conn: &self.conn };
+        named::keys(catalog, &mut self.rules, &mut calculator, of)
     }
 
     pub fn describe(&mut self, sql: &str) -> Result<Description> {

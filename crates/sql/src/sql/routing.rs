@@ -141,14 +141,7 @@ impl Routing {
         if let Some(known) = self.known.read().get(sql) {
             return Ok(known.clone());
         }
-        let idle = self.idle.lock().pop();
-        let mut describer = idle.map_or_else(|| Describer::new(&self.catalog), Ok)?;
-        let footprint = describer.footprint(sql).map_err(ApiError::from);
-        let mut idle = self.idle.lock();
-        if idle.len() < IDLE_DESCRIBERS {
-            idle.push(describer);
-        }
-        drop(idle);
+        let footprint = self.with_describer(|it| it.footprint(sql))?.map_err(ApiError::from);
         let footprint = Arc::new(match footprint {
             Err(it) if matches!(it.code, Code::BadSql | Code::Forbidden) => Footprint::default(),
             footprint => footprint?,
@@ -161,6 +154,20 @@ impl Routing {
             known.insert(sql.to_owned(), footprint.clone());
         }
         Ok(footprint)
+    }
+
+    pub(crate) fn with_describer<T>(
+        &self,
+        ask: impl FnOnce(&mut Describer) -> T,
+    ) -> Result<T, ApiError> {
+        let idle = self.idle.lock().pop();
+        let mut describer = idle.map_or_else(|| Describer::new(&self.catalog), Ok)?;
+        let answer = ask(&mut describer);
+        let mut idle = self.idle.lock();
+        if idle.len() < IDLE_DESCRIBERS {
+            idle.push(describer);
+        }
+        Ok(answer)
     }
 }
 

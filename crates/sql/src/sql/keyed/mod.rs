@@ -9,6 +9,7 @@ mod evaluator;
 pub mod footprint;
 mod formula;
 mod lift;
+pub mod named;
 mod parse;
 mod rules;
 mod run;

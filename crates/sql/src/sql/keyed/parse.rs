@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use meshrow_core::rows::{TableId, Value};
+use meshrow_model::{self as model, Params};
 use meshrow_schema::lexer::{Kind, Token, starts_with, tokenize};
 use meshrow_schema::{Affinity, Catalog};
 use meshrow_values::Scalar;
@@ -124,6 +125,19 @@ pub(super) struct Test {
 }
 
 impl Plan {
+    /// The value that is given for one of its parameters.
+    #[inline]
+    pub(super) fn parameter<'a>(&self, params: &'a Params, at: usize) -> Option<&'a model::Value> {
+        match params {
+            Params::Positional(given) if given.len() == self.parameters.len() => given.get(at),
+            Params::Positional(_) => None,
+            Params::Named(given) => {
+                let name = self.parameters[at].as_deref()?;
+                given.get(name).or_else(|| given.get(&name[1..]))
+            }
+        }
+    }
+
     /// How many rows it names.
     pub fn rows(&self) -> usize {
         if let Verb::Insert(rows, _) = &self.verb { rows.len() } else { 1 }

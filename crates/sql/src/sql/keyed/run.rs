@@ -154,15 +154,8 @@ impl<'a> Run<'a> {
 
     fn bind(&self, plan: &Plan, params: &'a Params) -> Option<Row<'a>> {
         let values = self.arena.alloc_slice_fill_copy(plan.parameters.len(), ValueRef::Null);
-        for (at, (value, name)) in values.iter_mut().zip(&plan.parameters).enumerate() {
-            *value = as_sql(match params {
-                Params::Positional(given) if given.len() == plan.parameters.len() => &given[at],
-                Params::Positional(_) => return None,
-                Params::Named(given) => {
-                    let name = name.as_deref()?;
-                    given.get(name).or_else(|| given.get(&name[1..]))?
-                }
-            })?;
+        for (at, value) in values.iter_mut().enumerate() {
+            *value = as_sql(plan.parameter(params, at)?)?;
         }
         let is_short = |it: &ValueRef| it.as_bytes().unwrap_or_default().len() <= MAX_VALUE_BYTES;
         let is_blob = |at: &usize| matches!(values.get(*at), Some(ValueRef::Blob(_)));
@@ -385,7 +378,7 @@ fn keep<'a>(arena: &'a Bump, value: ValueRef<'_>) -> ValueRef<'a> {
 
 /// SQLite has no NaN.
 #[inline]
-fn as_sql(value: &Value) -> Option<ValueRef<'_>> {
+pub(super) fn as_sql(value: &Value) -> Option<ValueRef<'_>> {
     Some(match value {
         Value::Null => ValueRef::Null,
         Value::Integer(number) => ValueRef::Integer(*number),

@@ -1,7 +1,8 @@
 //! Keeps a node's transactions serial while one of them writes plain rows on the leader of the linearizable tables.
 //!
-//! Such a *claim* can redo nothing, so it holds its plain tables until its node shows it. The node's writes to those
-//! wait meanwhile. A claim and a slow write that use one table go in the order in which they came.
+//! Such a *claim* can redo nothing, so it holds its plain rows until its node shows it. The node's writes to those
+//! wait meanwhile. A slow write's rows are not known in time, so a claim and a slow write that use one table go in the
+//! order in which they came.
 
 use std::sync::Arc;
 use std::task::{Poll, Waker};
@@ -9,7 +10,7 @@ use std::task::{Poll, Waker};
 use meshrow_core::rows::{EffectReader, TableId};
 use parking_lot::Mutex;
 
-use crate::{Error, Result};
+use crate::{Error, NamedRows, Result};
 
 /// Clones share one line.
 #[derive(Clone, Default)]
@@ -25,6 +26,8 @@ struct Line {
 struct Place {
     number: u64,
     tables: Vec<TableId>,
+    /// A claim's rows in those.
+    rows: NamedRows,
     /// It counts as using every table.
     uses_all: bool,
     state: State,
@@ -65,12 +68,12 @@ pub struct Hold {
 }
 
 impl Holds {
-    pub fn for_claim(&self, tables: Vec<TableId>) -> Hold {
-        self.join(tables, State::Waiting)
+    pub fn for_claim(&self, rows: NamedRows) -> Hold {
+        self.join(rows, State::Waiting)
     }
 
     pub(super) fn for_slow_write(&self) -> Hold {
-        self.join(Vec::new(), State::SlowWrite)
+        self.join(NamedRows::default(), State::SlowWrite)
     }
 
     /// For the rows of a schema change, which are made like a slow write's, and may be of any table.
@@ -80,28 +83,25 @@ impl Holds {
         hold
     }
 
-    fn join(&self, tables: Vec<TableId>, state: State) -> Hold {
+    fn join(&self, rows: NamedRows, state: State) -> Hold {
         let Line { places, count } = &mut *self.0.lock();
         *count += 1;
-        places.push(Place { number: *count, tables, uses_all: false, state, waker: None });
+        let tables = rows.tables.clone();
+        places.push(Place { number: *count, tables, rows, uses_all: false, state, waker: None });
         Hold { holds: self.clone(), number: *count }
     }
 
-    /// Fails with [`Error::Blocked`] if a claim holds a table that these effects change.
+    /// Fails with [`Error::Blocked`] if a claim holds a row that these effects change.
     pub fn admit(&self, rows: &[u8]) -> Result<()> {
         let holds = |it: &Place| matches!(it.state, State::Granted | State::Awaited);
         let places = &mut self.0.lock().places;
         if !places.iter().any(holds) {
             return Ok(());
         }
-        let (mut effects, mut last, mut outcome) = (EffectReader::new(rows), None, Ok(()));
+        let (mut effects, mut outcome) = (EffectReader::new(rows), Ok(()));
         while let Some(effect) = effects.read()? {
-            if last.replace(effect.table) == Some(effect.table) {
-                continue;
-            }
-            for place in
-                places.iter_mut().filter(|it| holds(it) && it.tables.contains(&effect.table))
-            {
+            let is_met = |it: &Place| it.tables.contains(&effect.table) && it.rows.meets(effect);
+            for place in places.iter_mut().filter(|it| holds(it) && is_met(it)) {
                 (place.state, outcome) = (State::Awaited, Err(Error::Blocked));
             }
         }
@@ -132,7 +132,7 @@ impl Hold {
         });
     }
 
-    /// Lets writes change its tables again, and says whether any has waited for that.
+    /// Lets writes change its rows again, and says whether any has waited for that.
     pub fn yield_to_writes(&self) -> bool {
         self.with(|places, at| {
             std::mem::replace(&mut places[at].state, State::Yielding) == State::Awaited

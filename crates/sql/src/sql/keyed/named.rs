@@ -1,0 +1,205 @@
+//! The plain rows that a transaction may read or write, whatever the tables hold when it runs.
+
+use foldhash::{HashMap, HashSet};
+use meshrow_core::rows::{Effect, TableId};
+use meshrow_model::{ApiError, Params, Statement, Value};
+use meshrow_schema::Catalog;
+use meshrow_schema::lexer::{Kind, tokenize};
+
+use super::footprint::KeyHash;
+use super::formula::to_model;
+use super::parse::{Plan, Term, Verb, plan};
+use super::run::as_sql;
+use super::{Calculator, MAX_COPIES, MAX_SQL_BYTES, Rules, stored};
+use crate::rows::cells::borrowed;
+use crate::{Request, Schema, Script, bound};
+
+/// Later statements count as using their whole tables.
+const MAX_STATEMENTS: usize = 256;
+
+/// A statement that does not give the first parts of its rows' keys counts as using all of its table.
+#[derive(Clone, Debug, Default)]
+pub struct NamedRows {
+    pub(crate) tables: Vec<TableId>,
+    /// Each stands for the rows whose keys begin alike.
+    beginnings: HashSet<u64>,
+}
+
+impl NamedRows {
+    /// Gives nothing unless the transaction may write a plain table.
+    pub fn of(request: &Request, schema: &Schema) -> Result<Option<Self>, ApiError> {
+        let (catalog, routing) = (schema.catalog(), schema.routing());
+        let plain = |name: &String| catalog.table(name).filter(|it| !it.is_linearizable());
+        let writes = |any, sql| {
+            Ok::<_, ApiError>(
+                any || routing.footprint(sql)?.written.iter().any(|it| plain(it).is_some()),
+            )
+        };
+        if !request.sql().try_fold(false, writes)? {
+            return Ok(None);
+        }
+        let script = if let Request::Script(script) = request { Some(script) } else { None };
+        let (mut named, mut lines) = (Self::default(), script.into_iter().flat_map(Script::lines));
+        for (at, statement) in request.statements().enumerate() {
+            let footprint = routing.footprint(&statement.sql)?;
+            let fitted = match lines.next() {
+                Some(line) if line.input.is_some() => None,
+                Some(line) => schema.fit(statement, line.made_for.as_deref(), &line.caller).ok(),
+                None => Some(std::borrow::Cow::Borrowed(statement)),
+            };
+            let tables = Vec::from_iter(footprint.tables.iter().filter_map(plain).map(|it| it.id));
+            let keys = match fitted.filter(|_| at < MAX_STATEMENTS && !tables.is_empty()) {
+                Some(statement) => routing.with_describer(|it| it.keys(catalog, &statement))?,
+                None => None,
+            };
+            for table in tables {
+                match &keys {
+                    Some((keyed, keys)) if *keyed == table => named.beginnings.extend(keys),
+                    _ => drop(named.beginnings.insert(KeyHash::of(table, []).0)),
+                }
+                named.tables.push(table);
+            }
+        }
+        named.tables.sort_unstable();
+        named.tables.dedup();
+        Ok(Some(named))
+    }
+
+    /// Whether this may change one of them.
+    pub(crate) fn meets(&self, effect: &Effect) -> bool {
+        let mut hash = KeyHash::of(effect.table, []);
+        self.beginnings.contains(&hash.0)
+            || effect.key.iter().any(|part| {
+                hash = hash.and(part.as_ref());
+                self.beginnings.contains(&hash.0)
+            })
+    }
+}
+
+/// The table whose rows a statement names, and a hash of what is certain of each key.
+pub(crate) fn keys(
+    catalog: &Catalog,
+    rules: &mut HashMap<TableId, Rules>,
+    calculator: &mut Calculator,
+    Statement { sql, params, .. }: &Statement,
+) -> Option<(TableId, Vec<u64>)> {
+    (sql.len() <= MAX_SQL_BYTES).then_some(())?;
+    if rules.len() > MAX_COPIES {
+        rules.clear();
+    }
+    let plan = plan(catalog, rules, calculator, as_delete(sql).as_ref().unwrap_or(sql))?;
+    // The end of a lease takes whichever rows it has by then.
+    let table = Some(&plan.table).filter(|it| it.leasing.is_none())?;
+    let hash = |terms: &mut dyn Iterator<Item = &Term>| {
+        let parts = terms.zip(&table.key).map_while(|(term, part)| {
+            Some((constant(&plan, params, term)?, table.columns[part.position].affinity))
+        });
+        let parts = Vec::from_iter(parts);
+        let parts = parts.iter().map_while(|(value, affinity)| stored(as_sql(value)?, *affinity));
+        KeyHash::of(table.id, parts.map(borrowed)).0
+    };
+    let of_row = |row: &Vec<Term>| hash(&mut table.key.iter().map(|part| &row[part.position]));
+    let hashes = match &plan.verb {
+        Verb::Insert(rows, _) => rows.iter().map(of_row).collect(),
+        Verb::Update(key) | Verb::Delete(key) => vec![hash(&mut key.iter())],
+    };
+    Some((table.id, hashes))
+}
+
+/// A query with no subquery reads the rows that this would delete.
+fn as_delete(sql: &str) -> Option<String> {
+    let tokens = tokenize(sql);
+    let (first, rest) = tokens.split_first()?;
+    let (results, from) = rest.split_at(rest.iter().position(|it| it.is("FROM"))?);
+    let is_simple = first.is("SELECT")
+        && !results.iter().any(|it| it.kind == Kind::Parameter || it.is_any(&["SELECT", "IN"]));
+    is_simple.then(|| format!("DELETE {}", &sql[from[0].offset..]))
+}
+
+/// The value of a term, if neither a row nor the time bears on it.
+fn constant(plan: &Plan, params: &Params, term: &Term) -> Option<Value> {
+    match term {
+        Term::Parameter(at) => plan.parameter(params, *at).cloned(),
+        Term::Literal(value) => to_model(bound(value)),
+        Term::AsBlob(term) => {
+            constant(plan, params, term).filter(|it| matches!(it, Value::Blob(_)))
+        }
+        Term::Call(function, terms) => {
+            let arguments = terms.iter().map(|it| constant(plan, params, it));
+            let arguments = arguments.collect::<Option<Vec<_>>>()?;
+            function.call(&arguments.iter().map(as_sql).collect::<Option<Vec<_>>>()?)
+        }
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshrow_core::rows::{self, Op, encode};
+
+    use super::*;
+    use crate::{Error, Holds};
+
+    /// The rows, out of `t` 1 and 2 and `pairs` 1a, 1b and 2a, whose writes wait for a claim with this statement.
+    fn held_by(statement: impl Into<Statement>) -> String {
+        let ddl = [
+            "CREATE TABLE t (k INT PRIMARY KEY, n)",
+            "CREATE TABLE pairs (a INT, b TEXT, n, PRIMARY KEY (a, b))",
+            "CREATE TABLE c (k INT PRIMARY KEY, n) WITH (consistency = 'linearizable')",
+            "CREATE TABLE log (k INT PRIMARY KEY)",
+        ];
+        let change = meshrow_schema::plan(&Catalog::default(), &ddl).unwrap();
+        let conn = rusqlite::Connection::open_in_memory().unwrap();
+        let schema = Schema::new(meshrow_schema::apply(&conn, &change).unwrap());
+        let given = vec!["DELETE FROM c".into(), "DELETE FROM log".into(), statement.into()];
+        let named = NamedRows::of(&Request::Statements(given.into()), &schema).unwrap().unwrap();
+        let holds = Holds::default();
+        let hold = holds.for_claim(named);
+        assert!(hold.poll(std::task::Waker::noop()).is_ready());
+        let waits = |name: &&str| {
+            let (number, text) = name.split_at(1);
+            let mut key = vec![rows::Value::Integer(number.parse().unwrap())];
+            key.extend((!text.is_empty()).then(|| rows::Value::Text(text.into())));
+            let table = schema.catalog().table(["t", "pairs"][text.len()]).unwrap().id;
+            let effects = encode([Effect::new(table, Op::Delete, key, Vec::new())]);
+            matches!(holds.admit(&effects), Err(Error::Blocked))
+        };
+        Vec::from_iter(["1", "2", "1a", "1b", "2a"].into_iter().filter(waits)).join(" ")
+    }
+
+    #[test]
+    fn a_claim_that_names_its_rows_holds_up_no_write_to_others() {
+        for (sql, held) in [
+            ("UPDATE t SET n = n + 1 WHERE k = 1", "1"),
+            ("INSERT INTO t (n, k) VALUES (random(), 2) ON CONFLICT DO NOTHING", "2"),
+            ("SELECT n, count(*) FROM t WHERE k = 2 AND n > 0", "2"),
+            ("DELETE FROM pairs WHERE b = 'b' AND a = 1", "1b"),
+            ("DELETE FROM pairs WHERE a = 1", "1a 1b"),
+            ("INSERT INTO pairs VALUES (2, hex(random()), 0), (1, 'a', 0)", "1a 2a"),
+            (
+                "UPDATE t SET n = (SELECT n FROM pairs WHERE a = 1 AND b = 'a') WHERE k = 1",
+                "1 1a 1b 2a",
+            ),
+        ] {
+            assert_eq!(held_by(sql), held, "{sql}");
+        }
+        assert_eq!(held_by(Statement::new("DELETE FROM t WHERE k = ?", [Value::Integer(2)])), "2");
+    }
+
+    #[test]
+    fn any_other_holds_its_whole_table() {
+        for sql in [
+            "UPDATE t SET n = 0 WHERE n = 1",
+            "UPDATE t SET n = 0 WHERE k = 1 OR k = 2",
+            "UPDATE t SET n = 0 WHERE k = '2'",
+            "UPDATE t SET k = 2 WHERE k = 1",
+            "UPDATE t SET n = (SELECT n FROM t WHERE k = 2) WHERE k = 1",
+            "UPDATE c SET n = (SELECT max(n) FROM t) WHERE k = 1",
+            "INSERT INTO t VALUES (random(), 0)",
+            "SELECT (SELECT n FROM t WHERE k = 2) FROM t WHERE k = 1",
+            "SELECT n FROM t WHERE k = 1 UNION SELECT n FROM t",
+        ] {
+            assert_eq!(held_by(sql), "1 2", "{sql}");
+        }
+    }
+}

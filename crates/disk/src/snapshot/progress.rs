@@ -4,6 +4,7 @@ use std::fmt;
 use std::mem::discriminant;
 use std::time::{Duration, Instant};
 
+use meshrow_core::consensus::FORCE_RISK;
 use meshrow_core::transfer::Progress;
 
 #[derive(Clone, Copy, Debug)]
@@ -38,8 +39,8 @@ impl fmt::Display for CatchUp {
             Progress::Looking if self.is_joining => write!(
                 f,
                 "waiting for a snapshot, which peers give once a majority of the voters has admitted \
-                 it; if most of them are gone for good, run `meshrow member retire LOST_VOTER \
-                 --force` on a member"
+                 it; first check the network and their load. If most of them are gone for good, run \
+                 `meshrow member retire LOST_VOTER --force` on a member. {FORCE_RISK}"
             )?,
             Progress::Looking => write!(f, "waiting for a peer to give a snapshot")?,
             Progress::Fetching { from, done, total: 0, .. } => {

@@ -55,6 +55,24 @@ fn force_is_refused_against_voters_that_are_heard_from() {
     }
 }
 
+/// Two old disks are back at the addresses of the voters that have replaced them.
+#[test]
+fn a_voter_does_not_seem_alive_because_another_disk_runs_at_its_address() {
+    play(3, |world| {
+        for host in [0, 1] {
+            world.unmount(host);
+            world.start(host)?;
+            world.run(2 * SECOND)?;
+        }
+        [0, 1].into_iter().for_each(|host| world.remount(host));
+        [0, 1].into_iter().for_each(|host| world.boot(host));
+        world.converge()?;
+        let request = world.force(0);
+        assert!(matches!(world.reply_to(request)?, Some(Ok(_))));
+        Ok(())
+    });
+}
+
 #[test]
 fn a_survey_waits_for_voters_that_seem_alive_until_they_answer_or_fall_silent() {
     for do_answer in [true, false] {

@@ -43,6 +43,8 @@ impl Signs {
         }
         let is_recent = |at: Micros| now < at + SURVEY;
         let is_alive = match self.frames.get(&address) {
+            // Another directory has its place.
+            _ if address == node.member_info.address => false,
             Some((sender, _)) if *sender != id => false,
             frame => node.is_running(id) || frame.is_some_and(|it| is_recent(it.1)),
         };

@@ -34,4 +34,4 @@ The writer hands each slow write the effects that it applies without asking, as 
 
 Beside an update or delete that judges each row by itself, writes pass as before, and peers' rows of that table are done again. From the last round on, a peer's write to that table makes all the node's writes wait, where only those to the same table did.
 
-Beside a statement that scans, such as `INSERT … SELECT`, one peer's change to what it has scanned makes all the node's writes wait until it ends.
+Beside a statement that scans, such as `INSERT … SELECT`, one peer's change to what it has scanned makes all the node's writes wait until it ends, apart from [those for its leases](bugs/slow_write_delays_the_end_of_leases.md).

@@ -10,8 +10,8 @@ use meshrow_core::ids::{FleetId, MemberId};
 use meshrow_core::{author::Author, control::MemberInfo};
 use meshrow_model::{Params, Statement};
 use meshrow_store::{
-    Database, Error, Limits, Line, Local, OldRows, Passing, Pin, Request, Script, Seen, SlowWrite,
-    Step, Workspace,
+    Caller, Database, Error, Limits, Line, Local, OldRows, Passing, Pin, Request, Script, Seen,
+    SlowWrite, Statements, Step, Workspace,
 };
 use rusqlite::Connection;
 
@@ -709,5 +709,31 @@ fn an_expected_count_must_still_hold_after_the_writes_that_passed() {
         assert_eq!(answer, (!is_missed).then(|| vec![Some(6)]));
         let changed = origin.write(&["SELECT count(*) FROM t WHERE b = 99"]);
         assert_eq!(changed, Some(Some(vec![Some(if is_missed { 0 } else { 6 })])));
+    }
+}
+
+#[test]
+fn a_lease_ends_beside_a_slow_write_that_is_behind_a_peer_unless_that_uses_leases() {
+    for (source, may_pass) in [("u", true), ("u, (SELECT count(*) FROM leased)", false)] {
+        let mut origin = Origin::new();
+        origin.migrate(
+            "CREATE TABLE leased (lease TEXT PRIMARY KEY REFERENCES meshrow_leases ON DELETE CASCADE)",
+        );
+        origin.write(&FILL).unwrap().unwrap();
+        let tend = |origin: &mut Origin, sql: &str| {
+            let schema = meshrow_store::Schema::new((**origin.node.db.catalog()).clone());
+            let statements = Statements::new(vec![sql.into()], schema, Caller::janitor());
+            origin.commit(Err(&Request::Statements(statements.unwrap())))
+        };
+        tend(&mut origin, "INSERT INTO meshrow_leases VALUES ('a', 'b', 1)").unwrap().unwrap();
+        let mut outcome = None;
+        let meanwhile = |origin: &mut Origin| {
+            origin.hear(&["UPDATE u SET a = a + 1"]);
+            outcome.get_or_insert_with(|| tend(origin, "DELETE FROM meshrow_leases"));
+            assert_eq!(origin.write(&["UPDATE t SET a = a + 1 WHERE k = 1"]), None);
+        };
+        let slow = format!("INSERT INTO t SELECT 9, sum(a), 0 FROM {source}");
+        origin.write_slowly(&request(&[slow]), meanwhile).unwrap();
+        assert_eq!(outcome, Some(may_pass.then_some(Some(vec![Some(1)]))));
     }
 }

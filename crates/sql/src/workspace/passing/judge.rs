@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meshrow_core::rows::Op;
-use meshrow_schema::Catalog;
+use meshrow_core::rows::{EffectReader, Op};
+use meshrow_schema::{Catalog, Table};
 
 use super::MAX_TO_REDO;
 use super::news::News;
@@ -120,6 +120,26 @@ impl Judge {
         }
         self.is_behind = is_behind;
         Ok(None)
+    }
+
+    /// Whether these are effects of the node's own care for its leases, and the slow write has nothing to do with
+    /// leases. That care uses no other tables, and no client has a part in it, so either order gives the same.
+    pub fn ignores(&self, rows: &[u8], catalog: &Catalog) -> Result<bool> {
+        let is_such = |id, is_it: fn(&Table) -> bool| catalog.table_by_id(id).is_some_and(is_it);
+        let has_leases = |it: &Table| it.is_for_leases() || it.lease_column().is_some();
+        let is_apart = |tables: &Vec<u32>| !tables.iter().any(|id| is_such(*id, has_leases));
+        let (mut effects, mut last, mut is_care) = (EffectReader::new(rows), None, false);
+        while let Some(effect) = effects.read()? {
+            if last.replace(effect.table) == Some(effect.table) {
+                continue;
+            }
+            if !is_such(effect.table, has_leases) {
+                return Ok(false);
+            }
+            // No client may write these.
+            is_care |= is_such(effect.table, Table::is_for_leases);
+        }
+        Ok(is_care && self.premises.tables.as_ref().is_some_and(is_apart))
     }
 
     fn has_room_for(&self, needs: &Needs) -> bool {

@@ -147,7 +147,11 @@ impl Passings {
             (Vec::from_iter(self.0.iter().map(|it| it.0.lock())), vec![]);
         for phase in &mut phases {
             let Some(judge) = phase.judge() else { continue };
-            passes.push((judge.consider(rows, catalog)?.ok_or(Error::Blocked)?, phase));
+            match judge.consider(rows, catalog)? {
+                Some(pass) => passes.push((pass, phase)),
+                None if judge.ignores(rows, catalog)? => {}
+                None => return Err(Error::Blocked),
+            }
         }
         for (pass, phase) in passes {
             match (pass, phase.judge()) {

@@ -25,7 +25,7 @@ Each memory says *used*, *perhaps* or *never*, and can forget only by making its
 
 The floors of the outcomes are in each new row, after all that 0.6.0 reads. A row of their own would have changed `min(n)` or `max(n)`, by which 0.6.0 judges keys.
 
-Two gaps in the node's replies are not held against a claim, since they would end "send it again to any node". A boot counts only if the schema has changed since the key was made, because otherwise the same statements were a claim the first time too. And a bare key is not refused for a day after a disk is replaced.
+Two gaps in the node's replies are not held against a claim, since they would end "send it again to any node". A boot or a new disk counts only if the schema has changed since the key was made, or [the claim's table may once have been plain](bugs/newer_node_refuses_a_claims_retry.md). Otherwise the same statements were a claim the first time too. And a bare key is not refused for a day after a disk is replaced.
 
 ## Returned rows
 
@@ -45,4 +45,4 @@ The secret is a hash of the key, the access token's name and the statements, and
 - Two different requests under one key can both run, if they take different ways, and the second comes while the first has no known outcome and no waiting client.
 - A bare key runs again if its node's disk is replaced and its plain table is made linearizable between the tries. Refusing it would stop all bare keys on claims for a day after each replacement, since a node cannot tell which tables were plain. `known_issue_a_new_disk_runs_a_bare_key_again_whose_table_has_become_linearizable` shows it.
 - One request can still run twice. Its claim times out on the way to the leader, its table is replaced by a plain one, and the retry runs as a plain write. [The leader refuses the first try](bugs/claim_runs_beside_its_plain_retry.md), but only once it has that schema change and the fleet has format 7. The rest has no test.
-- A node that has joined or got a new disk since a claim's UUIDv7 was made refuses that claim for good, though the outcomes show that it never ran. That has no test.
+- A node that has joined or got a new disk since a claim's UUIDv7 was made refuses that claim for good if a table of that name may once have been plain.

@@ -13,10 +13,10 @@ use meshrow_core::ids::Micros;
 use meshrow_core::timeline::AGREEMENT;
 use meshrow_disk::{Recalled, check_key_form, key_refusal, tag_of_key, time_of_key};
 use meshrow_schema::OUTCOMES;
-use meshrow_store::{Claimed, claimed};
+use meshrow_store::{Claimed, Request, SchemaHistory, claimed};
 use parking_lot::Mutex;
 
-use super::Node;
+use super::{Node, unblock};
 
 /// How long a key may wait for its time to come, or for a peer to confirm the time.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -77,6 +77,7 @@ impl Node {
         &self,
         key: &str,
         way: Way,
+        request: Option<&Request>,
         timeout: Option<Duration>,
     ) -> Result<(), ApiError> {
         check_key_form(key)?;
@@ -87,7 +88,7 @@ impl Node {
         // A key moves only from the fleet state to the replies, so in this order none is missed.
         for other in [Way::Migration, Way::Plain, Way::Claim].into_iter().filter(|it| *it != way) {
             let (Trace::Used(refusal) | Trace::Perhaps(refusal)) =
-                self.trace((key, made), other, way).await?
+                self.trace((key, made), other, (way, request)).await?
             else {
                 continue;
             };
@@ -95,7 +96,8 @@ impl Node {
                 // The first try may have gone through another node.
                 Box::pin(self.await_claims(timeout)).await?;
             }
-            let is_repeat = matches!(self.trace((key, made), way, way).await?, Trace::Used(_));
+            let is_repeat =
+                matches!(self.trace((key, made), way, (way, request)).await?, Trace::Used(_));
             return if is_repeat { Ok(()) } else { Err(refusal) };
         }
         Ok(())
@@ -116,7 +118,7 @@ impl Node {
         &self,
         (key, made): (&str, Option<Micros>),
         memory: Way,
-        way: Way,
+        (way, request): (Way, Option<&Request>),
     ) -> Result<Trace, ApiError> {
         let conflict = |what: &str| {
             ApiError::new(
@@ -139,9 +141,7 @@ impl Node {
             }
             Way::Plain => match self.readers()?.with(|file| Ok(disk.recall_key(file, key)))?? {
                 Recalled::Used => committed("a plain write or an old schema change"),
-                Recalled::Perhaps(why)
-                    if disk.with_fleet_state(|it| matters(why, made, way, it)) =>
-                {
+                Recalled::Perhaps(why) if self.matters(why, made, (way, request)).await? => {
                     Trace::Perhaps(key_refusal(key, why))
                 }
                 _ => Trace::Never,
@@ -164,16 +164,52 @@ impl Node {
             }
         })
     }
-}
 
-/// Whether a gap in the node's replies may hide an earlier try of a write that now takes this `way`.
-fn matters(why: Unjudged, made: Option<Micros>, way: Way, fleet_state: &FleetState) -> bool {
-    match made {
-        // Only a schema change makes the same statements take another way.
-        Some(made) if why == Unjudged::Booted => {
-            made <= fleet_state.schema_stamp().time + AGREEMENT
-        }
-        Some(_) => true,
-        None => way == Way::Migration && fleet_state.next_key_to_go().is_some(),
+    /// Whether a gap in the node's replies may hide an earlier try of a write that now takes this `way`.
+    async fn matters(
+        &self,
+        why: Unjudged,
+        made: Option<Micros>,
+        (way, request): (Way, Option<&Request>),
+    ) -> Result<bool, ApiError> {
+        let disk = &self.0.disk;
+        let Some(made) = made else {
+            return Ok(
+                way == Way::Migration && disk.with_fleet_state(|it| it.next_key_to_go().is_some())
+            );
+        };
+        let changed = disk.with_fleet_state(FleetState::schema_stamp).time;
+        let may_be_new = match why {
+            Unjudged::Booted => true,
+            // A fleet that was founded from a backup has had no schema change, and the key may be the old fleet's.
+            Unjudged::Lost(_) | Unjudged::TooOld => way == Way::Claim && changed != 0,
+            _ => false,
+        };
+        // Only a schema change makes the same statements take another way. A node that lags keeps the old schema for
+        // any length of time, so a claim's key proves nothing by being younger than the change.
+        Ok(match request.filter(|_| way == Way::Claim) {
+            _ if !may_be_new || made <= changed + AGREEMENT => true,
+            Some(request) => !self.was_always_a_claim(request).await?,
+            None => false,
+        })
+    }
+
+    /// Whether it writes a linearizable table by a name that no other table has ever had.
+    async fn was_always_a_claim(&self, request: &Request) -> Result<bool, ApiError> {
+        let (readers, sql) = (self.readers()?, Vec::from_iter(request.sql().map(str::to_owned)));
+        unblock(move || {
+            let (schema, names) = (readers.schema()?, readers.with(SchemaHistory::names)?);
+            let is_only_one = |name: &String| {
+                let holders = names
+                    .tables
+                    .iter()
+                    .filter(|it| it.names().any(|it| it.eq_ignore_ascii_case(name)));
+                names.oldest == 0 && schema.routing().is_linearizable(name) && holders.count() == 1
+            };
+            sql.iter().try_fold(false, |was, sql| {
+                Ok(was || schema.routing().footprint(sql)?.written.iter().any(is_only_one))
+            })
+        })
+        .await
     }
 }

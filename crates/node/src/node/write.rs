@@ -143,7 +143,7 @@ impl Node {
         let key = options.idempotency_key.as_deref();
         let _under_way = key.map(|key| UnderWay::new(key, way)).transpose()?;
         if let Some(key) = key {
-            self.judge_key(key, way, options.timeout).await?;
+            self.judge_key(key, way, Some(&request), options.timeout).await?;
         }
         let written = match way {
             Way::Claim => Box::pin(self.submit_to_leader(&request, schema, options, cancel)).await,

@@ -134,7 +134,25 @@ fn a_new_disk_runs_no_key_again_whose_table_has_become_linearizable() {
 }
 
 #[test]
-fn known_issue_a_new_disk_refuses_a_claim_whose_key_is_older_though_the_schema_has_not_changed() {
+fn a_new_disk_runs_an_older_claim_on_a_table_that_has_never_been_plain() {
+    let fleet = TestFleet::up(3, 1);
+    let node = fleet.n(2);
+    node.migrate(&format!(
+        "CREATE TABLE accounts (id INT PRIMARY KEY, balance INT) {LINEARIZABLE}"
+    ))
+    .ok();
+    // Clocks count as equal within a second.
+    let (key, later) = (key_ahead_by(2000), key_ahead_by(2500));
+    let open = "INSERT INTO accounts VALUES (1, 0)";
+    eventually("its time has come", || node.write_keyed(&later, "", open).status == 200);
+    fleet.wipe("n2").unwrap();
+    node.await_health();
+    (0..2).for_each(|_| drop(decided(&node, &key, DEPOSIT).ok()));
+    assert_eq!(node.rows("SELECT balance FROM accounts"), json!([[1]]));
+}
+
+#[test]
+fn known_issue_a_new_disk_refuses_an_older_claim_on_a_table_that_was_once_plain() {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(2);
     with_accounts(&node);

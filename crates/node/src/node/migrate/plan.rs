@@ -61,7 +61,7 @@ impl Node {
             return repeated.ok_or_else(|| ApiError::new(Code::Conflict, error));
         }
         if let Some(key) = &order.key_text {
-            self.judge_key(key, Way::Migration, None).await?;
+            self.judge_key(key, Way::Migration, None, None).await?;
         }
         let catalog = self.catalog().await?;
         if let Some(wanted) = order.if_version.filter(|wanted| *wanted != catalog.version) {

@@ -49,13 +49,12 @@ A start already records whether the run before it is whole. But that record does
 
 A booted node [waits for claims that the voters have saved](bugs/booted_node_lacks_saved_claims.md). At first it did so in any term. Then 6 of 300 seeds of the fault simulator never converged, since newcomers waited for a term that only an operator could end. Now nobody waits for a broken term. Where an acceptor's disk is in no machine, the simulator's operator does as the node's message says, and gives `--trust-disk`.
 
-Three checks of the simulators remain eased:
+Two checks of the simulators remain eased:
 
-- The operator gives `--trust-disk` to a node that waits for claims if even one acceptor's disk is lost. That lets pass a node that waits although most of the term's runs could still close it.
 - A peer that waits for claims counts as one that answers, so a newcomer need only hold what that peer held. A newcomer that lacks those very claims passes this check, and only the checks of claims can catch it.
 - A bundle may be committed by the term's acceptors after other voters were decreed, if the acceptors have been seated again. That lets pass a bundle that was saved in between, and published afterwards.
 
-Seeds 53 and 402 of `no_claim_is_lost_while_every_disk_survives` have failed, with and without a stricter operator. Every disk is back, and a node still does not answer 30 s later. In seed 53 it waits for claims. The cause is not known.
+The operator gives `--trust-disk` to a node that waits for claims only if [the term truly cannot be closed](bugs/booted_nodes_wait_though_every_disk_is_back.md) without a lost disk.
 
 ## The sweeps
 

@@ -1,11 +1,18 @@
-# Booted nodes wait though every disk is back
+# Booted nodes waited though every disk seemed to be back
 
-**Found by** new seeds of `handovers::no_claim_is_lost_while_every_disk_survives`, in the simulator. It has not been shown on real processes.
+**Found by** new seeds of `handovers::no_claim_is_lost_while_every_disk_survives`, in the simulator.
 
-**How it shows.** After eight quick faults among the voters, with every disk back, a node is still starting 30 s later. In seed 53 one has waited for [saved claims](booted_node_lacks_saved_claims.md) all that time, and the fleet passes no decree. Seed 402 ends likewise. No claim is lost.
+**How it showed.** After eight quick faults among the voters, a node still waited for [saved claims](booted_node_lacks_saved_claims.md) 30 s later. That was so in 4 of 900 seeds, and 2 more lost a claim.
 
-**Cause.** Not traced. That wait is new since 0.6.0, so it may be the cause.
+**Cause.** We had guessed that the wait itself was wrong. But in all six, not every disk was back. A voter had started with its disk unmounted, and the empty one had taken its seat. The remount then took that voter away for good.
 
-Seed 610 fails too, if the simulated operator gives `--trust-disk` only when no majority of the term's runs still counts. That stricter rule is therefore not in the simulator yet.
+| Seeds | What was left | Verdict |
+|---|---|---|
+| 402, 794 | A majority only with a voter that had moved, which looks like a clone | A limit of the design. No decree passes, so no term can be closed |
+| 725 | Two voters of five | The same |
+| 692, 745 | As little. The operator then used force | The manual allows that loss |
+| 53 | Three voters of four. One had just moved, and waited to hear all three others before it started | It needs to hear only two, since any majority includes one of those |
 
-**Test.** None is expected to fail. Run that test with `TEST_SEEDS=53..54`, at commit 1678fc7b.
+**Fix.** The simulated operator gave `--trust-disk` to a waiting node if any acceptor's disk was lost, and never if a voter's was. Now it does so only if most of the term's runs can no longer answer and the rest are lost, or if a voter's disk is lost and no decree can pass. The test accepts a lost claim only after force.
+
+**Test.** That one, with those seeds at commit b39e2fe5.

@@ -23,7 +23,8 @@ const KEYS: i64 = 3;
 
 #[derive(Debug, Default)]
 pub struct Claims {
-    /// No disk is lost in this history, so nothing excuses the loss of a claim.
+    /// No member's own disk is lost in this history, so only force excuses the loss of a claim. That is needed if most
+    /// seats have passed to disks that stood in for unmounted ones.
     pub are_all_kept: bool,
     /// Makes each bundle that has rows this many bytes longer.
     pub padding: usize,
@@ -34,6 +35,8 @@ pub struct Claims {
     highest: i64,
     /// The writes that each bundle has run, with their numbers.
     ran: BTreeMap<HlcTimestamp, Vec<(u64, i64)>>,
+    /// For each run, the earlier ones in whose names it can answer.
+    custodies: BTreeMap<OriginId, Vec<OriginId>>,
 }
 
 /// What a run has in memory.
@@ -104,7 +107,9 @@ impl World {
             machine.disk.as_ref().expect("it starts");
         let bundles = bundles.iter().filter(|it| held.lacks_bundle(it)).cloned().collect();
         let custody = machine.custodies.entry(*member).or_default();
-        custody.pass_to(origin, bundles, held.term(), |it| held.slot_of(it))
+        let kept = custody.pass_to(origin, bundles, held.term(), |it| held.slot_of(it));
+        self.history.claims.custodies.insert(origin, kept.runs.clone());
+        kept
     }
 
     /// The number that the last claim has taken, as this host's disk has it.
@@ -112,14 +117,23 @@ impl World {
         number(&self.disk(host).tables)
     }
 
-    /// Whether it waits for the end of a term, which may need a disk that is in no machine.
+    /// Whether it waits for the end of a term, and that needs a disk which is in no machine: for its bundles, or
+    /// for its vote on the next term.
     pub(super) fn awaits_a_lost_acceptor(&self, host: Host) -> bool {
         let held = &self.disk(host).fleet_state;
         let acceptors = held.term().map_or(&[][..], |it| &it.acceptors);
         let is_lost = |id| self.living().into_iter().all(|it| self.disk(it).member != id);
         let lost = Vec::from_iter(acceptors.iter().map(|it| it.member).filter(|id| is_lost(*id)));
-        self.awaits_claims(host)
-            && (lost.iter().any(|id| !held.has_left(*id)) || 2 * lost.len() > acceptors.len())
+        let mut runs =
+            Vec::from_iter(self.machines.iter().filter_map(|it| Some(it.run.as_ref()?.origin)));
+        let earlier = runs.iter().flat_map(|it| &self.history.claims.custodies[it]);
+        runs.extend(Vec::from_iter(earlier));
+        let named = acceptors.iter().filter(|it| runs.contains(&it.origin)).count();
+        let lacks_bundles = 2 * named <= acceptors.len()
+            && (lost.iter().any(|id| !held.has_left(*id)) || 2 * lost.len() > acceptors.len());
+        let is_in_a_machine = |id: &_| !is_lost(*id);
+        let lacks_votes = !self.can_decide() && !held.voters().iter().all(is_in_a_machine);
+        self.awaits_claims(host) && (lacks_bundles || lacks_votes)
     }
 
     /// The acceptors that this host says that it waits for.
@@ -209,7 +223,7 @@ impl World {
     /// The manual lets claims be lost only with most of the voters, or by force.
     fn may_lose_claims(&self) -> bool {
         let is_cut = |it: &Decree| matches!(it, Decree::Term(it) if it.is_census);
-        !self.history.claims.are_all_kept
+        (!self.history.claims.are_all_kept || self.history.decrees.values().any(|it| it.forced))
             && (self.history.is_beyond_model
                 || !self.history.forks.is_empty()
                 || self.history.decrees.values().any(|it| is_cut(&it.decree)))

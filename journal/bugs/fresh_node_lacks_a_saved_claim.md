@@ -4,8 +4,12 @@
 
 **How it shows.** The leader of three voters acknowledged a claim and a delete, and died. Another voter restarted, so no handover could pass. After 20 s both showed the deleted row, and passed `max_stale=5`.
 
-**Cause.** Staleness compares summaries, which leave out the bundles that voters have saved and not applied.
+**Cause.** Staleness compared positions, which left out the bundles that voters had saved and not applied.
 
-**This is open.** No fix has been tried. A voter's position could name its last saved claim, as [its answer to a starting node](booted_node_lacks_saved_claims.md) does.
+**Fix.** A voter's position now includes its last saved claim, so its answer counts only once the asker has applied that. If the claim is dropped, a later answer takes that one's place. No message has changed, so a node of 0.6.0 gains too when it asks a newer voter.
 
-**Test.** `known_issue_a_node_counts_as_fresh_while_it_lacks_a_claim_that_all_have_saved`, in the simulator.
+A voter is also its own witness, but now only as of the last time by which it has applied all that it had saved. It cannot simply stop counting itself while it has such a claim: under steady claims, two voters of three would then never be fresh.
+
+**Cost.** While a term with such a claim cannot be closed, nodes grow stale, even for clients of plain tables, and even if the claim was never acknowledged.
+
+**Tests.** In the simulator: `a_node_is_stale_while_it_lacks_a_claim_that_voters_have_saved` and `two_voters_of_three_stay_fresh_while_claims_never_pause`.

@@ -76,7 +76,7 @@ impl Terms {
     }
 
     pub fn last_claim(&self) -> Option<(OriginId, u64)> {
-        self.participant.last_claim()
+        self.participant.last_claim().map(|it| (it.term(), it.slot))
     }
 
     pub fn awaited(&self, node: &Node) -> Vec<MemberId> {
@@ -230,6 +230,7 @@ impl Terms {
                 }
             }
         }
+        node.saved_claim = self.participant.last_claim().cloned();
     }
 }
 

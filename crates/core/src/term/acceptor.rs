@@ -60,8 +60,8 @@ impl Acceptor {
         self.current.early.is_empty()
     }
 
-    pub fn last_claim(&self) -> Option<(OriginId, u64)> {
-        self.held.iter().rfind(|(_, bundle)| !bundle.rows.is_empty()).map(|(place, _)| *place)
+    pub fn last_claim(&self) -> Option<&Arc<Bundle>> {
+        self.held.values().rfind(|bundle| !bundle.rows.is_empty())
     }
 
     pub fn enter_term(&mut self) {

@@ -34,6 +34,8 @@ mod placement;
 mod spread;
 mod tally;
 
+use std::sync::Arc;
+
 use self::acceptor::Acceptor;
 pub use self::closer::keeping;
 use self::closer::{Closer, Turn, Wish};
@@ -213,8 +215,8 @@ impl Participant {
             && self.leader.as_ref().is_none_or(Leader::is_idle)
     }
 
-    /// The term and the slot of the last bundle with rows that it has accepted, and not yet applied.
-    pub fn last_claim(&self) -> Option<(OriginId, u64)> {
+    /// The last bundle with rows that it has accepted, and not yet applied.
+    pub fn last_claim(&self) -> Option<&Arc<Bundle>> {
         self.acceptor.last_claim()
     }
 

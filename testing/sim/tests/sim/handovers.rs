@@ -278,14 +278,33 @@ fn a_booted_nodes_wait_for_saved_claims_outlasts_a_restart() {
 }
 
 #[test]
-fn known_issue_a_node_counts_as_fresh_while_it_lacks_a_claim_that_all_have_saved() -> Outcome {
+fn a_node_is_stale_while_it_lacks_a_claim_that_voters_have_saved() -> Outcome {
     let (mut world, first, others) = fleet_in_term(3)?;
     lose_leader_after_a_claim(&mut world, first, &others)?;
     world.kill(others[0]);
     world.boot(others[0]);
     world.run(20 * SECOND)?;
     assert_ne!(world.last_claim_on(others[1]), world.last_claim_on(first), "it has the claim");
-    assert!(world.staleness(others[1]).is_some_and(|it| it < 5 * SECOND), "it counts as stale");
+    for host in &others {
+        assert!(world.staleness(*host).is_none_or(|it| it >= 20 * SECOND), "it counts as fresh");
+    }
+    world.start(first)?;
+    world.run(10 * SECOND)?;
+    assert!(others.iter().all(|it| world.staleness(*it).is_some_and(|it| it < 2 * SECOND)));
+    Ok(())
+}
+
+#[test]
+fn two_voters_of_three_stay_fresh_while_claims_never_pause() -> Outcome {
+    let (mut world, first, others) = fleet_in_term(3)?;
+    world.kill(others[0]);
+    for _ in 0..1500 {
+        world.claim(first, true);
+        world.run(2 * MILLI)?;
+        for host in [first, others[1]] {
+            assert!(world.staleness(host).is_some_and(|it| it < 1500 * MILLI));
+        }
+    }
     Ok(())
 }
 

@@ -6,6 +6,8 @@ mod outbox;
 mod peers;
 mod summary;
 
+use std::sync::Arc;
+
 use self::clone_detector::CloneDetector;
 pub use self::outbox::Outbox;
 pub use self::peers::{Circle, MAX_NEIGHBOURS};
@@ -16,6 +18,7 @@ use crate::ids::{Address, FleetId, MemberId, Micros, OriginId};
 use crate::overlay::Overlay;
 use crate::replica::mark::Assurance;
 use crate::replica::trust::DiskTrust;
+use crate::term::Bundle;
 use crate::timeline::Timeline;
 use crate::txn::Fragment;
 
@@ -43,6 +46,8 @@ pub struct Node {
     /// When this run began, if only a mark vouches for a disk that has lately changed its address.
     /// A clone can have that mark too. It is cleared once most voters have been in touch.
     pub moved_at: Option<Micros>,
+    /// The last bundle with rows that it has accepted. Its client may have been answered before any peer has applied it.
+    pub saved_claim: Option<Arc<Bundle>>,
     pub clone_detector: CloneDetector,
     pub overlay: Overlay,
     /// Live peers, nearest first.
@@ -78,6 +83,7 @@ impl Node {
                 DiskTrust::Proven
             },
             is_rival_copy: false,
+            saved_claim: None,
             reboot: (fleet_state.has_history(member) && boot.assurance.mark().is_none())
                 .then(|| Reboot { at: now, peers: Vec::new() }),
             moved_at: (has_moved && matches!(boot.assurance, Assurance::Mark(_))).then_some(now),

@@ -3,7 +3,7 @@
 //! The node is fresh as of time T if it holds all that a majority of the voters held at T. To find
 //! such a time, it asks peers for their positions. Once it has reached a peer's position, it holds
 //! all that the peer held when the question was sent. No two clocks need to agree on the time of
-//! day.
+//! day. A voter's position includes the claims that it has only saved, since those may have been acknowledged.
 //!
 //! The voters cannot answer every node of a large fleet. So one node of each group asks them. The
 //! others ask that one, which also says how stale it is itself. A node that is not kept fresh in
@@ -15,6 +15,7 @@
 mod elapsed;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use self::elapsed::Elapsed;
 use crate::consensus::{Consensus, majority};
@@ -22,6 +23,7 @@ use crate::engine::Now;
 use crate::engine::node::Node;
 use crate::fleet_state::{Awaited, FleetState};
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
+use crate::term::Bundle;
 use crate::wire::Message;
 use crate::wire::abridged::WORTH_ABRIDGING;
 use crate::wire::freshness::{Answer, PeerTime, Question};
@@ -50,6 +52,10 @@ pub struct Freshness {
     reached: BTreeMap<MemberId, Said>,
     /// Answers whose positions have not been reached, oldest first.
     ahead: BTreeMap<MemberId, VecDeque<(Said, Awaited)>>,
+    /// It has applied all the claims that it had saved by then.
+    applied_at: Option<Micros>,
+    /// The next such time, and the last claim by then.
+    applying: Option<(Micros, Arc<Bundle>)>,
     /// The voters with thin links, and until when that counts.
     spared: BTreeMap<MemberId, Micros>,
     ask_at: Micros,
@@ -92,8 +98,15 @@ impl Freshness {
         self.reached.retain(|peer, _| fleet_state.member(*peer).is_some());
         self.clock.keep_only(|peer| fleet_state.member(peer).is_some());
         let time = self.clock.read(now);
+        let applied = self.applying.take_if(|(_, claim)| !is_in_doubt(claim, fleet_state));
+        self.applied_at = self.applied_at.max(applied.map(|(at, _)| at));
+        match me.claim {
+            Some(claim) => _ = self.applying.get_or_insert((time, claim.clone())),
+            None => self.applied_at = Some(time),
+        }
         self.fresh_at = self.fresh_at.max(self.by_voters(time, me, fleet_state));
-        self.look_at = (!self.ahead.is_empty()).then_some(now.steady + LOOK);
+        let is_waiting = !self.ahead.is_empty() || self.applying.is_some();
+        self.look_at = is_waiting.then_some(now.steady + LOOK);
     }
 
     fn by_voters(&self, time: Micros, me: Me, fleet_state: &FleetState) -> Option<Micros> {
@@ -101,7 +114,10 @@ impl Freshness {
             return None;
         }
         let held_at = |id: &MemberId| match *id == me.id {
-            true => me.is_witness.then_some((time, me.may_share_seat)),
+            true => {
+                let held_at = if me.claim.is_some() { self.applied_at } else { Some(time) };
+                held_at.filter(|_| me.is_witness).map(|at| (at, me.may_share_seat))
+            }
             false => self.reached.get(id).map(|said| (said.asked_at, said.may_share_seat)),
         };
         let seats = fleet_state.voters().len();
@@ -125,7 +141,7 @@ impl Freshness {
 }
 
 #[derive(Clone, Copy)]
-struct Me {
+struct Me<'a> {
     id: MemberId,
     /// False while the voters may have changed without its knowing. Every majority of the old
     /// voters includes one that accepted the change, so none can vouch for a later moment.
@@ -133,6 +149,8 @@ struct Me {
     /// forgotten such a change.
     is_witness: bool,
     may_share_seat: bool,
+    /// The last claim that it has saved, and not applied.
+    claim: Option<&'a Arc<Bundle>>,
 }
 
 impl Freshness {
@@ -212,10 +230,11 @@ impl Freshness {
         now: Now,
         question: Question,
     ) -> Option<Message> {
-        (node.is_ready() && as_witness(node, consensus).is_witness).then(|| {
+        let me = as_witness(node, consensus);
+        (node.is_ready() && me.is_witness).then(|| {
             Message::Position(Answer {
                 question,
-                position: node.durable.position(),
+                position: node.durable.position_with(me.claim.map(|it| it.stamp)),
                 decree: (node.durable.decree_number(), node.durable.latest_digest()),
                 stale: self.staleness(node, consensus, now),
                 time: PeerTime { run: node.origin.0 as u32, steady: now.steady },
@@ -283,9 +302,18 @@ fn are_positions_dear(node: &Node, now: Micros) -> bool {
     node.overlay.has_thin_link(now) && node.durable.origins().len() >= WORTH_ABRIDGING
 }
 
-fn as_witness(node: &Node, consensus: &Consensus) -> Me {
+/// Whether a saved claim may have been acknowledged, and this node lacks it. A sole voter publishes it before anybody is
+/// answered, and an operator who breaks a term gives up its last claims.
+fn is_in_doubt(claim: &Bundle, fleet_state: &FleetState) -> bool {
+    fleet_state.lacks_bundle(claim)
+        && !fleet_state.is_term_broken()
+        && fleet_state.term().is_some_and(|it| it.acceptors.len() > 1)
+}
+
+fn as_witness<'a>(node: &'a Node, consensus: &Consensus) -> Me<'a> {
     let is_witness = !consensus.may_change_voters(&node.durable)
         && !node.may_be_clone()
         && node.trust.is_proven();
-    Me { id: node.member, is_witness, may_share_seat: node.may_share_seat() }
+    let claim = node.saved_claim.as_ref().filter(|it| is_in_doubt(it, &node.durable));
+    Me { id: node.member, is_witness, may_share_seat: node.may_share_seat(), claim }
 }

@@ -32,20 +32,45 @@ These figures are from the model in the tests of `governor.rs`: a link with a qu
 | Only while it keeps jumping, and regrow from the low rate | 60 to 96% | 1 to 92% | 205 of 1,000 |
 | Regrow by half in each round | 74 to 95% | Not run | 490 |
 | Only after four separate jumps of 15 ms within 80 | 34 to 95% | Not run | 77 |
-| **Only after three jumps of 10 ms within 40, and then lift the limit** | 71 to 96%, on 40 seeds | 0 to 96%, and 40 at the median | 58 |
+| [Only after three jumps of 10 ms within 40, and then lift the limit](../experiments/wandering-delay/listening.rs) | 71 to 96%, on 40 seeds | 0 to 96%, and 40 at the median | 58 |
 | Listen, but excuse no jitter | Not run | Not run | 58 |
 
 The first design lost because a nearer sibling's cut also ends a delay "by itself". Lifting the limit was contagious while siblings could pass for jitter: each flow's overshoot was a jump for the next listener.
 
 **The model hid one more cause.** On the real kernel the 10 MB still took 35 to 42 s, with no limit left. The first cut had come in TCP's slow start, at 50 KB/s. BBR took that pace for the path's rate, left its start for good, and then grew by a quarter in eight round trips. We first blamed our own slow regrowth, and making that quicker gained nothing. The governor now has TCP start its search again. That took 13 s, and 15 with half the jitter, in one run each on a busy machine.
 
+## Judging by the shape of the delay
+
+That last design had to starve first, and then listen for 3 s. So each connection lost six to eleven seconds. The design that stands needs no silence. A queue drains at the link's rate less what still enters, so paced senders cannot make it fall as fast as time passes. Jitter does that several times a second. Three steep rises, each followed by such a fall, show jitter, and the falls' depth shows how much. The path's session keeps that estimate, and no longer each connection.
+
+The model now keeps packets in order, and draws its mixes anew. These are the tenth percentile and the median of the link's share, over 480 runs.
+
+| Design | Jitter drawn each 60 ms: first 5 s; later | Each 500 ms: first 5 s; later | Of 1,000 mixes of siblings, the queue passes 70 ms; is full |
+|---|---|---|---|
+| Listen | 15, 23; 81, 90 | 12, 31; 0, 18 | 166; 41 |
+| Excuse the deepest fall of 5 s | 52, 77; 54, 89 | 14, 36; 25, 49 | 116; 0 |
+| One and a half times that | 63, 83; 88, 92 | 14, 36; 28, 55 | 116; 0 |
+| The same, with gentler falls counted | 72, 86; 88, 92 | 14, 37; 44, 67 | 159; 22 |
+| **One and a half times the deepest of 10 s, and take back the cuts whenever that grows** | 65, 85; 88, 93 | 14, 36; 55, 86 | 116; 0 |
+
+The real kernel again showed what the model could not. We first timed each step by when its report came back. But a rise delays its own report, so it never looked steep, and the verdict took four seconds. Steps are now timed by when their datagrams left.
+
+A node then caught up on about 36 MB over that test's link, where plain TCP got 35 to 39 Mbit/s. The two programs ran in turn, on a busy machine.
+
+| | Seconds from the heal | Share of TCP's rate over those seconds |
+|---|---|---|
+| Listen | 20.8, 16.3, 17.5 | 50, 47, 47% |
+| **Shape** | 12.0, 10.7, 11.9 | 66, 71, 58% |
+| Shape, on the same link without jitter, once | 9.3 | 69% |
+
 ## What it costs
 
-- Among siblings, a queue over 70 ms is almost twice as likely as in 0.6.0. None of the 1,000 mixes kept it full.
-- On a path with jitter, each bulk connection loses several seconds to the retreat and 3 s to listening, and then keeps a queue that is longer by the jitter. 0.5.0, which had no governor, is still twice as quick over 10 MB.
+- On a path with jitter, bulk keeps a longer queue. In the model its peak averages 145 ms, against 100 when it listened.
+- Among siblings, a queue over 70 ms is still likelier than in 0.6.0.
 
 ## What is left
 
-- A delay that jumps less than three times in two seconds, or that swells smoothly, is not excused. Bulk can still be slow there.
-- Each connection learns by itself, and the receiver keeps its own least delay for up to a minute.
+- A transfer needs about four seconds to reach its rate there, so one of 10 MB took 8.5 to 10.9 s in four runs. That is a quarter of TCP's rate, and 0.5.0 took 6 s. The verdict takes up to a second, and then TCP starts its search again.
+- A delay that swells smoothly is not excused. Bulk can still be slow there.
+- The receiver keeps its own least delay for up to a minute.
 - On a path with jitter, spare copies stay away.

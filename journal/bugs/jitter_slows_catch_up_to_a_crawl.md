@@ -6,6 +6,6 @@
 
 **Cause.** The governor took any one sample of over 25 ms for its own queue. Its way out excused only the least delay of 3 s, which was zero.
 
-**Fix.** When cuts do not end a delay, it stops and listens, and excuses what it hears. [The journal](../wandering-delay.md) has the designs that failed.
+**Fix.** A delay that leaps and drops is no queue of paced senders, and is excused. [The journal](../wandering-delay.md) has the designs that failed.
 
-**Test.** `a_delay_that_wanders_does_not_starve_bulk`. `flows_from_near_and_far_do_not_take_each_others_queue_for_the_paths_own` guards the other side.
+**Tests.** `a_delay_that_wanders_does_not_starve_bulk` and `a_short_transfer_gets_half_of_a_link_whose_delay_wanders`. `flows_from_near_and_far_do_not_take_each_others_queue_for_the_paths_own` guards the other side.

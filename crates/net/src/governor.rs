@@ -2,9 +2,9 @@
 //!
 //! TCP finds a link's rate by filling its queue, and small writes would wait or be lost there. So
 //! while bulk flows between regions, the path's datagram session [measures that queue](crate::datagram), and the
-//! connection is slowed whenever it is over [`TARGET`]. But a delay may be someone else's
-//! queue, or the path's own. So if cutting the rate does not end it, the connection all but stops, and
-//! listens. Whatever delay is left then is excused.
+//! connection is slowed whenever it is over [`TARGET`]. A delay that [wanders](crate::wander) is excused.
+//! One may also be someone else's queue. So if cutting the rate does not end it, the connection all but
+//! stops, and listens. Whatever delay is left then is excused too.
 //!
 //! On a lossy path TCP may stall by chance, and a new connection is hard to make. So when one is stuck,
 //! datagrams measure the loss, and it gets more time if there is some and yet they get through.
@@ -26,7 +26,6 @@ use crate::{
     Address, Shared,
     datagram::Sounding,
     kernel::Connection,
-    least::Least,
     outbound,
     pace::{FLOOR, Pace},
 };
@@ -41,13 +40,6 @@ const SETTLING: Duration = Duration::from_millis(50);
 const STARVED: (f64, u32) = (8.0, 4);
 /// It then leaves its own queue the first of these times to drain, and listens until the second.
 const LISTENING: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3));
-/// A delay wanders if it rises by this much in one or two of these times. Other governed flows, which
-/// would give way, fill a queue far more slowly.
-const JUMP: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(20));
-/// It must do so this often while the governor listens, since a flow that starts does so once.
-const JUMPS: u32 = 3;
-/// A wandering delay is excused until it has not jumped for this long.
-const WANDER_LIFE: Duration = Duration::from_secs(3);
 /// A connection is stuck after this fraction of the time that would end it.
 const STUCK: u32 = 6;
 /// On a lossy path it gets this many times that time.
@@ -97,7 +89,8 @@ impl Overseer<'_> {
                     moved_at = now;
                 }
                 let is_watched = governor.is_some() || now >= moved_at + stall / STUCK;
-                let sounding = is_watched.then(|| self.shared.datagrams.sound(self.to)).flatten();
+                let sound = || self.shared.datagrams.sound(self.to, self.valve.limit().is_some());
+                let sounding = is_watched.then(sound).flatten();
                 if let Some((governor, sounding)) = governor.as_mut().zip(sounding) {
                     governor.on_sounding(sounding, bytes, now);
                     self.set_limit(governor);
@@ -154,10 +147,8 @@ struct Governor {
     may_cut_at: Instant,
     /// The part of the queue that others keep.
     standing: Duration,
-    /// How far the delay rises above that without bulk.
+    /// How far the delay was known to wander when the cuts that are in force began.
     wander: Duration,
-    recent: Least<Duration>,
-    jumped_at: Instant,
     listening: Option<Listening>,
     sounded: (Instant, Option<Duration>),
     /// It has just lifted a limit that was needless, for the caller to take.
@@ -167,9 +158,7 @@ struct Governor {
 struct Listening {
     since: Instant,
     pace_before: Pace,
-    /// The shortest and the longest delay.
-    heard: Option<(Duration, Duration)>,
-    jumps: u32,
+    shortest: Duration,
 }
 
 impl Governor {
@@ -185,8 +174,6 @@ impl Governor {
             may_cut_at: now,
             standing: Duration::ZERO,
             wander: Duration::ZERO,
-            recent: Least::over(JUMP.1),
-            jumped_at: now,
             listening: None,
             sounded: (now, None),
             has_relented: false,
@@ -201,27 +188,27 @@ impl Governor {
         }
     }
 
-    fn on_sounding(&mut self, Sounding { queue, round_trip }: Sounding, bytes: u64, now: Instant) {
-        let (last_at, last_round_trip) =
-            std::mem::replace(&mut self.sounded, (now, Some(round_trip)));
-        if queue - self.recent.add(queue, now) > JUMP.0 {
-            let is_new = std::mem::replace(&mut self.jumped_at, now) < last_at;
-            if let Some(it) = self.listening.as_mut().filter(|it| it.heard.is_some()) {
-                it.jumps += u32::from(is_new);
-            }
-        } else if now > self.jumped_at + WANDER_LIFE {
-            self.wander = Duration::ZERO;
-        }
-        if last_round_trip.is_some_and(|last| round_trip > last + 4 * TARGET) {
-            // The delay was that of a longer route, of which nothing is known yet.
-            *self = Governor { round: (now, bytes), sounded: self.sounded, ..Governor::new(now) };
-            self.has_relented = true;
+    fn on_sounding(&mut self, sounding: Sounding, bytes: u64, now: Instant) {
+        let Sounding { queue, wander, round_trip } = sounding;
+        let (_, last_round_trip) = std::mem::replace(&mut self.sounded, (now, Some(round_trip)));
+        self.wander = self.wander.min(wander);
+        let is_longer = last_round_trip.is_some_and(|last| round_trip > last + 4 * TARGET);
+        if is_longer || wander > self.wander + TARGET / 2 {
+            // The delay was no queue, so every cut is taken back.
+            let (sounded, has_relented) = (self.sounded, is_longer || self.pace.rate().is_some());
+            *self = Governor {
+                round: (now, bytes),
+                sounded,
+                wander,
+                has_relented,
+                ..Governor::new(now)
+            };
             return;
         } else if self.listening.is_some() {
             return self.listen(queue, bytes, now);
         }
         self.standing = self.standing.min(queue);
-        let own = queue.saturating_sub(self.standing + self.wander);
+        let own = queue.saturating_sub(self.standing + wander);
         let length = round_trip + queue + SETTLING;
         self.longest = self.longest.max(own);
         self.was_empty |= own < TARGET / 2;
@@ -246,7 +233,7 @@ impl Governor {
             if rate <= FLOOR || rate * STARVED.0 <= self.most_carried && self.relapses >= STARVED.1
             {
                 self.listening =
-                    Some(Listening { since: now, pace_before: self.pace, heard: None, jumps: 0 });
+                    Some(Listening { since: now, pace_before: self.pace, shortest: Duration::MAX });
                 self.pace.cut(0.0, 0.0, now);
             }
         }
@@ -256,25 +243,20 @@ impl Governor {
         let Some(it) = self.listening.as_mut().filter(|it| now >= it.since + LISTENING.0) else {
             return;
         };
-        let (shortest, longest) = it.heard.get_or_insert((queue, queue));
-        (*shortest, *longest) = (queue.min(*shortest), queue.max(*longest));
-        if now < it.since + LISTENING.1 {
-            return;
+        it.shortest = it.shortest.min(queue);
+        if now >= it.since + LISTENING.1 {
+            (self.standing, self.pace, self.most_carried) = (it.shortest, it.pace_before, 0.0);
+            (self.listening, self.round) = (None, (now, bytes));
         }
-        let has_jumped = it.jumps >= JUMPS;
-        let wander = if has_jumped { *longest - *shortest } else { Duration::ZERO };
-        (self.standing, self.wander) = (*shortest, wander.max(self.wander));
-        self.pace = if has_jumped { Pace::default() } else { it.pace_before };
-        (self.most_carried, self.has_relented) = (0.0, has_jumped);
-        (self.listening, self.round) = (None, (now, bytes));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::VecDeque;
+    use std::{collections::VecDeque, ops::Range};
 
     use super::*;
+    use crate::wander::Wander;
 
     const MILLI: Duration = Duration::from_millis(1);
 
@@ -292,33 +274,45 @@ mod tests {
         Link { room, standing: 0.0, jitter: (0.0, 1) }
     }
 
-    /// Each flow has a round trip and a first tick. Returns the share of the room that they use from
-    /// 10 s to 40, and the longest queue that they add then.
-    fn run(flows: &[(Duration, u32)], Link { room, standing, jitter }: Link) -> (f64, f64) {
+    /// The figures from 10 s to 40.
+    fn run(flows: &[(Duration, u32)], link: Link) -> (f64, f64) {
+        run_over(500..2000, flows, link)
+    }
+
+    /// Each flow has a round trip and a first tick. Returns the share of the room that they use in
+    /// these ticks, and the longest queue that they add then.
+    fn run_over(ticks: Range<u32>, flows: &[(Duration, u32)], link: Link) -> (f64, f64) {
+        let Link { room, standing, jitter } = link;
         let (start, mut rng) = (Instant::now(), fastrand::Rng::with_seed(meshrow_seeds::seed(0)));
-        let mut flows = Vec::from_iter(
-            flows
-                .iter()
-                .map(|&(trip, first)| (Governor::new(start + first * TICK), 0.0, trip, first)),
-        );
-        let (mut seen, mut queue, mut extra) = (VecDeque::from([standing; 20]), standing, 0.0);
+        let mut flows = Vec::from_iter(flows.iter().map(|&(trip, first)| {
+            (Governor::new(start + first * TICK), 0.0, trip, first, Wander::default())
+        }));
+        let (mut seen, mut queue) = (VecDeque::from([standing; 20]), standing);
+        let (mut drawn, mut extra) = (0.0f64, 0.0);
         let (mut used, mut longest, step) = (0.0, 0.0f64, TICK.as_secs_f64());
-        for tick in 0..2000 {
+        for tick in 0..ticks.end {
             let rate = |it: &Governor| it.pace.rate().unwrap_or(f64::MAX).min(1.25 * room);
             let offered: f64 = flows.iter().filter(|it| tick >= it.3).map(|it| rate(&it.0)).sum();
             queue = (queue + (offered / room - 1.0) * step).clamp(standing, 0.2);
-            extra = if tick % jitter.1 == 0 { jitter.0 * rng.f64() } else { extra };
+            drawn = if tick % jitter.1 == 0 { jitter.0 * rng.f64() } else { drawn };
+            // Packets stay in order.
+            extra = drawn.max(extra - step);
             seen.push_front(queue + extra);
             let passed = if queue > standing { room } else { offered };
-            for (governor, bytes, round_trip, _) in flows.iter_mut().filter(|it| tick >= it.3) {
+            for (governor, bytes, round_trip, _, wander) in
+                flows.iter_mut().filter(|it| tick >= it.3)
+            {
                 let queue = seen[round_trip.div_duration_f64(TICK).ceil() as usize];
-                let sounding =
-                    Sounding { queue: Duration::from_secs_f64(queue), round_trip: *round_trip };
+                let (queue, at) = (Duration::from_secs_f64(queue), start + tick * TICK);
+                wander.is_paced = governor.pace.rate().is_some();
+                wander.add(queue, at);
+                let sounding = Sounding { queue, wander: wander.depth(), round_trip: *round_trip };
                 *bytes += rate(governor) / offered * passed * step;
-                governor.on_sounding(sounding, *bytes as u64, start + tick * TICK);
+                governor.on_sounding(sounding, *bytes as u64, at);
             }
-            if tick >= 500 {
-                (used, longest) = (used + passed / room / 1500.0, longest.max(queue - standing));
+            if ticks.contains(&tick) {
+                used += passed / room / ticks.len() as f64;
+                longest = longest.max(queue - standing);
             }
         }
         (used, longest)
@@ -369,7 +363,18 @@ mod tests {
         for jitter in [0.03, 0.06, 0.12].into_iter().flat_map(|extra| [(extra, 1), (extra, 3)]) {
             for (trip, flows) in [(20, 1), (90, 1), (250, 1), (90, 4)] {
                 let (used, _) = run(&vec![(trip * MILLI, 0); flows], Link { jitter, ..link(6e6) });
-                assert!(used > 0.5, "{jitter:?}, {flows} over {trip} ms: {used}");
+                assert!(used > 0.75, "{jitter:?}, {flows} over {trip} ms: {used}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_short_transfer_gets_half_of_a_link_whose_delay_wanders() {
+        for extra in [0.03, 0.06, 0.12] {
+            for trip in [20, 90, 250] {
+                let link = Link { jitter: (extra, 1), ..link(6e6) };
+                let (used, _) = run_over(0..250, &[(trip * MILLI, 0)], link);
+                assert!(used > 0.5, "{extra} s over {trip} ms: {used}");
             }
         }
     }

@@ -27,6 +27,7 @@ mod record;
 mod secret;
 pub mod shaping;
 mod trust;
+mod wander;
 
 use std::{
     collections::HashMap,

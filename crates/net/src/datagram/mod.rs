@@ -210,10 +210,11 @@ impl Datagrams {
     }
 
     /// Keeps reports on a path coming while it is called, and gives the latest.
-    pub fn sound(&self, to: Address) -> Option<Sounding> {
+    pub fn sound(&self, to: Address, is_paced: bool) -> Option<Sounding> {
         let (state, now) = (&mut *lock(&self.state), Instant::now());
         let sounding = state.drive(*state.by_address.get(&to)?, now, &self.tally, |session| {
             session.was_used = true;
+            session.end.window.wander.is_paced = is_paced;
             session.end.sound(now)
         });
         self.flush_in(state);

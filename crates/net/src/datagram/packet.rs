@@ -28,11 +28,6 @@
 //!
 //! A probe is usually padded with zeros to the largest size. Reports have [their own
 //! text](super::report).
-//!
-//! 0.5.0 knows no stamps or repeats. It labels a part with one byte, its index times 16 plus the
-//! count, and a frame's four parts at most have consecutive numbers. It takes a probe's stamp for
-//! padding. So a dialler stamps its probes, and its frames only if the report on those shows that
-//! the listener has understood.
 
 use std::time::Duration;
 

@@ -6,7 +6,7 @@ use super::packet::REPLAY_RANGE;
 
 /// The most of a frame that one datagram holds.
 pub(super) const PART: usize = 1200;
-/// On a sound path, TCP carries a frame of more parts than this for less. 0.5.0 takes no more.
+/// On a sound path, TCP carries a frame of more parts than this for less.
 pub(super) const FEW_PARTS: usize = 4;
 pub(super) const MOST_PARTS: usize = 64;
 /// How many parts the unfinished frames may have in all. The oldest frame gives way.
@@ -27,23 +27,15 @@ impl Label {
         self.count == 0
     }
 
-    pub fn write(self, is_stamped: bool, text: &mut Vec<u8>) {
+    pub fn write(self, text: &mut Vec<u8>) {
         let [high, low] = self.frame.to_be_bytes();
-        match is_stamped {
-            true => text.extend([high, low, self.index, self.count]),
-            false => text.push(self.index << 4 | self.count),
-        }
+        text.extend([high, low, self.index, self.count]);
     }
 
-    /// The label at the start of the text of the datagram with this number, and the part.
-    pub fn read(text: &[u8], is_stamped: bool, number: u64) -> Option<(Label, &[u8])> {
-        if is_stamped {
-            let (&[high, low, index, count], part) = text.split_first_chunk()?;
-            return Some((Label { frame: u16::from_be_bytes([high, low]), index, count }, part));
-        }
-        let (label, part) = text.split_first()?;
-        let (index, count) = (label >> 4, label & 15);
-        Some((Label { frame: number.checked_sub(index.into())? as u16, index, count }, part))
+    /// The label at the start of a text, and the part.
+    pub fn read(text: &[u8]) -> Option<(Label, &[u8])> {
+        let (&[high, low, index, count], part) = text.split_first_chunk()?;
+        Some((Label { frame: u16::from_be_bytes([high, low]), index, count }, part))
     }
 }
 

@@ -20,8 +20,6 @@ pub(super) struct Receiving {
     watch: Watch,
     /// The dialler's name for the session, from its last request.
     peer_id: u16,
-    /// Its first probe had a stamp, so all of its datagrams do.
-    is_stamped: bool,
 }
 
 /// What a datagram held.
@@ -44,7 +42,6 @@ impl Receiving {
             tunnel: Exit::default(),
             watch: Watch::new(now),
             peer_id: 0,
-            is_stamped: false,
         }
     }
 
@@ -57,30 +54,23 @@ impl Receiving {
             let (id, rest) = text.split_first_chunk()?;
             (asker, text) = (Some(u16::from_be_bytes(*id)), rest);
         }
-        self.is_stamped |= header.kind == Kind::Probe && Stamp::read(text).is_some();
-        let (mut stamp, mut label) = (None, None);
-        if self.is_stamped {
-            (stamp, text) = Stamp::read(text).map(|(stamp, rest)| (Some(stamp), rest))?;
-        }
+        let (stamp, mut text) = Stamp::read(text)?;
+        let mut label = None;
         if header.is_part {
-            let read = Label::read(text, self.is_stamped, header.number)?;
+            let read = Label::read(text)?;
             (label, text) = (Some(read.0), read.1);
         }
         if label.is_some_and(|label| label.is_chunk() && !self.tunnel.is_ready_for(label)) {
             return Some(Opened::default());
         }
         let skipped = header.number.saturating_sub(self.seen.highest + 1);
-        let is_fresh = self.seen.insert(header.number);
-        // 0.5.0 sends its copies under one number, and expects each to be counted.
-        if is_fresh || !self.is_stamped {
-            self.watch.count();
-        }
-        if !is_fresh {
+        if !self.seen.insert(header.number) {
             return None;
         }
+        self.watch.count();
         self.peer_id = asker.unwrap_or(self.peer_id);
-        let is_troubled = stamp.is_some_and(|it| self.watch.on_stamp(it.millis, skipped, came));
-        let first = stamp.and_then(|it| header.number.checked_sub(it.back?.into()));
+        let is_troubled = self.watch.on_stamp(stamp.millis, skipped, came);
+        let first = stamp.back.and_then(|back| header.number.checked_sub(back.into()));
         let is_new = header.kind != Kind::Probe && first.is_none_or(|it| self.seen.insert(it));
         let reports = asker.is_some() || is_troubled;
         let report = reports.then(|| {

@@ -1,9 +1,8 @@
 //! What a receiver tells a sender about its datagrams, and when.
 //!
-//! A report's text is a `u32`, the count of datagrams received, which wraps. 0.5.0 sends and reads
-//! no more. Then come a `u16`, the milliseconds that datagrams now wait in queues, and up to 32
-//! bytes with a bit for each number below the report's own, highest first. A bit is set if that
-//! datagram is missing.
+//! A report's text is a `u32`, the count of datagrams received, which wraps. Then come a `u16`, the
+//! milliseconds that datagrams now wait in queues, and up to 32 bytes with a bit for each number
+//! below the report's own, highest first. A bit is set if that datagram is missing.
 
 use std::time::Duration;
 
@@ -31,25 +30,23 @@ pub(super) struct Report<'a> {
     /// That of the datagram which it answers.
     pub number: u64,
     pub received: u32,
-    /// Absent if it is from 0.5.0.
-    pub queue: Option<Duration>,
+    pub queue: Duration,
     missing: &'a [u8],
 }
 
 impl<'a> Report<'a> {
     pub fn read(number: u64, text: &'a [u8]) -> Option<Self> {
         let (received, rest) = text.split_first_chunk()?;
-        let (queue, missing) = rest.split_first_chunk().unzip();
-        let queue = queue.map(|it| Duration::from_millis(u16::from_be_bytes(*it).into()));
-        let (received, missing) = (u32::from_be_bytes(*received), missing.unwrap_or_default());
-        Some(Report { number, received, queue, missing })
+        let (queue, missing) = rest.split_first_chunk()?;
+        let queue = Duration::from_millis(u16::from_be_bytes(*queue).into());
+        Some(Report { number, received: u32::from_be_bytes(*received), queue, missing })
     }
 
     /// Whether a datagram, or a repeat of it, has come. `None` if the report does not say.
     pub fn has(&self, number: u64) -> Option<bool> {
         let Some(bit) = self.number.checked_sub(number)?.checked_sub(1) else { return Some(true) };
         let byte = self.missing.get(bit as usize / 8).unwrap_or(&0);
-        (bit < COVERED && self.queue.is_some()).then_some(byte >> (bit % 8) & 1 == 0)
+        (bit < COVERED).then_some(byte >> (bit % 8) & 1 == 0)
     }
 }
 
@@ -57,7 +54,7 @@ impl<'a> Report<'a> {
 /// costs no more packets than its sender asks for.
 pub(super) struct Watch {
     received: u32,
-    /// When the first stamped datagram came, and its stamp. The two clocks share no zero.
+    /// When the first datagram came, and its stamp. The two clocks share no zero.
     first: Option<(Instant, u16)>,
     /// Delays in milliseconds, less that of the first datagram.
     base: Least<i32>,
@@ -112,9 +109,6 @@ impl Watch {
     pub fn report(&mut self, number: u64, seen: &Seen) -> Vec<u8> {
         (self.reported_at, self.owed) = (self.came_at, self.owed.saturating_sub(1));
         let mut text = self.received.to_be_bytes().to_vec();
-        if self.first.is_none() {
-            return text;
-        }
         text.extend((self.queue.as_millis() as u16).to_be_bytes());
         let start = text.len();
         for bit in (0..COVERED.min(number)).filter(|bit| !seen.has(number - 1 - bit)) {

@@ -29,8 +29,6 @@ const FEW_WAITING: usize = window::SIZE / 2 / PART;
 const BURST: Duration = Duration::from_millis(10);
 /// A piece that has been lost this often may be too large for the path.
 const SUSPECT_TRIES: u8 = 3;
-/// With more loss than this, frames for 0.5.0 go by TCP as well, since it cannot say which are lost.
-const HEAVY_LOSS: f32 = 0.125;
 
 /// What a dialler tells the listener, inside the handshake.
 #[derive(Clone, Serialize, Deserialize)]
@@ -56,6 +54,8 @@ pub(crate) enum Fate {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Sounding {
     pub queue: Duration,
+    /// How much of that may be the path's own, since its delay wanders.
+    pub wander: Duration,
     /// That of the empty path.
     pub round_trip: Duration,
 }
@@ -86,8 +86,6 @@ pub(super) struct Sending {
     prefix: Vec<u8>,
     /// The zero of the stamps.
     began: Instant,
-    /// The listener reads stamps and takes repeats, which 0.5.0 does not.
-    is_stamped: bool,
     labelled: u16,
     kept: Kept,
     waiting: VecDeque<Piece>,
@@ -111,7 +109,6 @@ impl Sending {
             cipher: Cipher::new(&offer.key),
             prefix: offer.prefix,
             began: now,
-            is_stamped: false,
             labelled: 0,
             kept: Kept::default(),
             waiting: VecDeque::new(),
@@ -134,13 +131,12 @@ impl Sending {
             && self.free_at() <= now;
         // TCP would do worse on a lossy path, and would only add to a full one.
         let may_wait = self.waiting.len() < FEW_WAITING || self.gauge.is_full(now);
-        let shuns_stream =
-            self.window.is_lossy || self.is_stamped && self.gauge.is_queued(now) && may_wait;
+        let shuns_stream = self.window.is_lossy || self.gauge.is_queued(now) && may_wait;
         let is_short = frame.len() <= FEW_PARTS * PART;
         let is_spare = lane == Lane::Spare;
         if !self.window.is_open() || count > MOST_PARTS {
             return Fate::Diverted;
-        } else if is_spare && self.is_stamped && !self.gauge.has_room_for_spares(now) {
+        } else if is_spare && !self.gauge.has_room_for_spares(now) {
             return Fate::Dropped;
         } else if !is_short && !self.window.is_lossy {
             // Otherwise a path that has only long frames would never be found lossy.
@@ -161,8 +157,7 @@ impl Sending {
                 false => self.waiting.push_back(piece),
             }
         }
-        let is_unmended = !self.is_stamped && self.gauge.own_loss() > HEAVY_LOSS;
-        match !is_spare && (self.window.is_in_doubt() || is_unmended) {
+        match !is_spare && self.window.is_in_doubt() {
             true => Fate::Doubted,
             false => Fate::Taken,
         }
@@ -206,26 +201,26 @@ impl Sending {
 
     /// Asks for a report unless one was just asked for, and gives what the last one said.
     pub fn sound(&mut self, now: Instant) -> Option<Sounding> {
-        if !self.is_stamped || !self.window.is_open() {
+        if !self.window.is_open() {
             return None;
         }
         if self.window.is_ask_due(true, now) {
             self.send_request(0, now);
         }
-        Some(Sounding { queue: self.gauge.queue(now)?, round_trip: self.window.round_trip() })
+        let (queue, wander) = (self.gauge.queue(now)?, self.window.wander.depth());
+        Some(Sounding { queue, wander, round_trip: self.window.round_trip() })
     }
 
     pub fn on_report(&mut self, header: Header, packet: &mut [u8], now: Instant) -> Option<()> {
         let header = header.near(self.window.next_number());
         let report = Report::read(header.number, self.cipher.open(header, packet)?)?;
-        self.is_stamped = report.queue.is_some();
         let Some(sample) = self.window.on_report(&report, now) else { return Some(()) };
         self.gauge.add(sample, now);
         if self.gauge.is_overflowing() {
             self.window.baseline.prove_queue();
         }
-        self.is_clear = self.is_far.then(|| self.is_stamped && self.gauge.is_clear(now));
-        let is_lossy = self.is_stamped && self.gauge.is_lossy();
+        self.is_clear = self.is_far.then(|| self.gauge.is_clear(now));
+        let is_lossy = self.gauge.is_lossy();
         if !std::mem::replace(&mut self.window.is_lossy, is_lossy) && is_lossy {
             self.window.is_proven = false;
             self.send_probe(true, now);
@@ -282,7 +277,7 @@ impl Sending {
 
     /// Whether the path is worth a report on almost every datagram.
     fn is_wary(&self, now: Instant) -> bool {
-        self.window.is_lossy || self.is_stamped && self.gauge.is_queued(now)
+        self.window.is_lossy || self.gauge.is_queued(now)
     }
 
     fn free_at(&self) -> Instant {
@@ -291,7 +286,7 @@ impl Sending {
 
     fn send_first(&mut self, piece: Piece, is_spare: bool, now: Instant) {
         let number = self.send_piece(&piece, None, now);
-        if self.is_stamped && !is_spare {
+        if !is_spare {
             let parts = piece.label.map_or(1, |label| label.count.max(1).into());
             self.kept.keep(
                 piece,
@@ -317,10 +312,8 @@ impl Sending {
         let asks = (is_last || back.is_some()) && self.window.is_ask_due(is_wary, now);
         let mut head = Vec::new();
         head.extend(asks.then_some(self.own_id.to_be_bytes()).into_iter().flatten());
-        if self.is_stamped {
-            Stamp::new(now - self.began, back).write(&mut head);
-        }
-        piece.label.iter().for_each(|label| label.write(self.is_stamped, &mut head));
+        Stamp::new(now - self.began, back).write(&mut head);
+        piece.label.iter().for_each(|label| label.write(&mut head));
         let number = self.book(head.len() + piece.body.len(), back.is_none(), asks, now);
         let header = Header {
             shortened: piece.shortened,

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::{
     MAX_DATAGRAM_FRAME,
-    packet::{Cipher, Header, Kind, MAX_PACKET},
+    packet::{Header, MAX_PACKET},
     receiving::{Opened, Receiving},
     sending::{Fate, Offer, Sending},
 };
@@ -293,19 +293,15 @@ fn outages_are_not_taken_for_loss() {
     assert!((outcome.datagrams as f64) < 1.15 * outcome.offered as f64, "{}", outcome.datagrams);
 }
 
-/// With `is_old`, the listener is 0.5.0, which sees no stamp in the probe.
-fn pass_frames_once_each(is_old: bool, overhead: usize) {
+#[test]
+fn frames_pass_once_each_after_a_probe_is_answered() {
     let now = Instant::now();
     let mut receiving = Receiving::new(&offer(), now);
     let mut sending = Sending::new(offer(), 1, 2, false, now);
     assert_eq!(sending.send(&"early".into(), Lane::Datagram, now), Fate::Diverted);
     sending.probe(now);
-    let mut probe = sending.out.remove(0);
+    let probe = sending.out.remove(0);
     assert_eq!(probe.len(), MAX_PACKET);
-    if is_old {
-        let header = Header::read(&probe).filter(|it| it.kind == Kind::Probe).unwrap();
-        probe = Cipher::new(&offer().key).encrypt(header, &[0, 1], &[0; 100]);
-    }
     let report = open(&mut receiving, probe.clone(), now).unwrap().report.unwrap();
     assert!(open(&mut receiving, probe, now).is_none(), "a second answer would repeat a nonce");
     take_report(&mut sending, report, now);
@@ -320,7 +316,7 @@ fn pass_frames_once_each(is_old: bool, overhead: usize) {
         std::mem::take(&mut sending.out)
     };
     let packets: Vec<_> = frames.iter().map(encrypt).collect();
-    assert_eq!(packets[0][0].len(), "hello".len() + overhead);
+    assert_eq!(packets[0][0].len(), "hello".len() + 23);
     for (frame, mut packets) in frames.iter().zip(packets).rev() {
         fastrand::shuffle(&mut packets);
         while let Some(packet) = packets.pop() {
@@ -330,14 +326,4 @@ fn pass_frames_once_each(is_old: bool, overhead: usize) {
             assert!(open(&mut receiving, packet, now).is_none());
         }
     }
-}
-
-#[test]
-fn frames_pass_once_each_after_a_probe_is_answered() {
-    pass_frames_once_each(false, 23);
-}
-
-#[test]
-fn frames_keep_the_previous_releases_form_if_the_other_end_knows_no_stamps() {
-    pass_frames_once_each(true, 21);
 }

@@ -9,6 +9,7 @@ use super::{
     gauge::Sample,
     report::{BASE_LIFE, REPORT_GAP, Report},
 };
+use crate::wander::Wander;
 
 /// Bytes of frames that may be on their way: half of what a receiver's default buffer holds.
 pub(super) const SIZE: usize = 128 << 10;
@@ -67,6 +68,7 @@ pub(super) struct Window {
     probe_gap: Duration,
     /// Its times count from `began`.
     pub baseline: Baseline,
+    pub wander: Wander,
     began: Instant,
     /// The datagrams that had been sent at the last report, and those that had not been lost.
     reported: (u64, u32),
@@ -94,6 +96,7 @@ impl Window {
             has_sent_long: false,
             probe_gap: Duration::ZERO,
             baseline: Baseline::with_life(BASE_LIFE.as_micros() as u64),
+            wander: Wander::default(),
             began: now,
             reported: (0, 0),
             overtaken: Vec::new(),
@@ -237,7 +240,8 @@ impl Window {
         let since = |then| now.saturating_duration_since(then).as_micros() as u64;
         // The receiver's figure leaves out the way back, but a jump of either clock could mislead it.
         let both_ways = Duration::from_micros(self.baseline.add(since(self.began), since(sent_at)));
-        let queue = report.queue.map_or(both_ways, |queue| queue.min(both_ways));
+        let queue = report.queue.min(both_ways);
+        self.wander.add(queue, sent_at);
         let last = std::mem::replace(&mut self.reported, (report.number + 1, received));
         let sent = self.reported.0 - last.0;
         let lost = sent as i64 - i64::from(received.wrapping_sub(last.1) as i32);
@@ -260,7 +264,7 @@ mod tests {
     }
 
     fn answer(window: &mut Window, number: u64, now: Instant) {
-        let text = (number as u32 + 1).to_be_bytes();
+        let text = [&(number as u32 + 1).to_be_bytes()[..], &[0, 0]].concat();
         window.on_report(&Report::read(number, &text).unwrap(), now);
     }
 

@@ -112,7 +112,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | Which releases run side by side? | [Old releases](old-releases.md) |
 | How is the code laid out? | [Names](names.md), [Layers](layers.md), [The store as five crates](store-crates.md) |
 | How do we measure? | [Baseline](baseline.md), [Bad hour](bad-hour.md) |
-| What happened on real machines? | [Separate machines](separate-machines.md), [Full size](full-size.md), [The bad hour at 900](bad-hour-at-900.md), [Overrun nodes](overrun.md), [The bad hour again](bad-hour-again.md), [Where the time goes](where-the-time-goes.md) |
+| What happened on real machines? | [Separate machines](separate-machines.md), [Full size](full-size.md), [The bad hour at 900](bad-hour-at-900.md), [Overrun nodes](overrun.md), [The bad hour again](bad-hour-again.md), [Where the time goes](where-the-time-goes.md), [900 nodes again](nine-hundred-again.md) |
 | How far does it scale? | [Fleet size](fleet-size.md), [File size](file-size.md) |
 | What did each release measure? | [Past runs](past-runs.md), [Earlier figures](earlier-figures.md), [Figures of 0.4.0](figures-of-0.4.0.md), [of 0.5.0](figures-of-0.5.0.md) and [of 0.6.0](figures-of-0.6.0.md), [Cost of the fixes](cost-of-the-fixes.md) |
 

@@ -4,7 +4,7 @@ use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_sim::world::Statement::{Delete, Pad, Upsert};
 use meshrow_sim::world::{Mode, Restore, Settings, World};
 
-use crate::stage::{Stage, play, play_with};
+use crate::stage::{Outcome, Stage, play, play_with};
 
 fn brief_grace() -> Settings {
     Settings { replaced_grace: 20 * SECOND, ..Settings::default() }
@@ -245,4 +245,21 @@ fn a_voter_that_needs_a_snapshot_does_not_wait_behind_a_joiner_that_needs_its_vo
         assert!(world.answers(1), "it waits behind the joiner");
         Ok(())
     });
+}
+
+/// Every majority of four includes one of the two that it has heard.
+#[test]
+fn known_issue_a_successor_among_four_voters_waits_for_all_three_others() -> Outcome {
+    let world = &mut World::new(0, Settings::default(), [&meshrow_geo::regions()[0]; 4]);
+    world.until("seated", |world| world.disk(1).fleet_state.voters().len() == 4)?;
+    world.run(6 * SECOND)?;
+    world.network.cut([3].into(), [0].into(), true);
+    world.unmount(0);
+    world.boot(0);
+    let successor = world.disk(0).member;
+    world.just_until(|world| world.disk(1).fleet_state.voters().contains(&successor))?;
+    world.destroy(3);
+    world.run(60 * SECOND)?;
+    assert!(!world.answers(0), "it has started");
+    Ok(())
 }

@@ -56,6 +56,7 @@ impl Engine {
         if member == self.node.member {
             self.node.clone_detector.on_own_frame(steady, from);
         }
+        self.node.heard_at = steady;
         self.node.overlay.heard(steady, from);
         self.leaving.on_heard(member);
         self.surveyor.on_frame(&self.consensus, steady, from, member);
@@ -193,7 +194,7 @@ impl Engine {
                 (from, member),
                 hold,
             ),
-            Message::Holding(ticket) => self.on_holder(from, member, ticket),
+            Message::Holding(ticket) => self.on_holder(steady, from, member, ticket),
             Message::Consensus { to, message } => {
                 self.on_consensus(steady, (from, member), to, message)
             }
@@ -351,14 +352,14 @@ impl Engine {
     }
 
     /// A peer holds what this node asked about: for a stop, for its own start, or for a strict write.
-    fn on_holder(&mut self, from: Address, member: MemberId, ticket: u64) {
+    fn on_holder(&mut self, now: Micros, from: Address, member: MemberId, ticket: u64) {
         let counts = member != self.node.member && !self.node.durable.has_left(member);
         if !counts || self.node.durable.member(member).is_none() {
             return;
         }
         self.handover.on_holding(member, ticket);
         if ticket == self.startup.voucher_ticket(&self.node) {
-            self.starter().on_proven_peer(from, member);
+            self.starter().on_proven_peer(now, from, member);
         } else {
             self.strict.on_holding(&mut self.node, &mut self.handover, from, member, ticket);
         }

@@ -1,15 +1,12 @@
 //! What the engine does at intervals.
 
-use std::collections::BTreeSet;
-
 use crate::engine::node::Node;
+use crate::engine::startup::ASK;
 use crate::engine::timers::{EXCHANGE, IDLE_EXCHANGE};
 use crate::engine::{Engine, Now};
 use crate::ids::{Address, FleetId, MILLI, Micros};
 use crate::wire::Purpose;
 
-/// How often a starting node asks several peers.
-const ASK: Micros = 300 * MILLI;
 const CHORES: Micros = 500 * MILLI;
 const STARTING_CHORES: Micros = 50 * MILLI;
 
@@ -60,10 +57,10 @@ impl Engine {
             if self.node.out.fleet != FleetId::default() {
                 let purpose =
                     if is_settled { self.node.usual_purpose() } else { Purpose::Exchange };
-                for peer in self.exchange_partners(steady) {
-                    self.node.send_summary(peer, Some(purpose), None);
+                match self.draw_neighbour(steady) {
+                    Some(peer) if is_settled => self.node.send_summary(peer, Some(purpose), None),
+                    neighbour => self.starter().ask_around(steady, neighbour, purpose),
                 }
-                self.starter().ask_witnesses();
             }
         }
     }
@@ -84,30 +81,5 @@ impl Engine {
         }
         neighbours.retain(|it| overlay.sharers_towards(now, *it) == 1);
         rng.choice(neighbours).or(Some(drawn))
-    }
-
-    fn exchange_partners(&mut self, now: Micros) -> BTreeSet<Address> {
-        let mut partners = BTreeSet::from_iter(self.draw_neighbour(now));
-        if self.node.is_in_doubt(now) {
-            partners.extend(
-                self.node
-                    .overlay
-                    .neighbours()
-                    .into_iter()
-                    .chain(self.node.clone_detector.former_address()),
-            );
-        } else if self.node.is_ready() && !partners.is_empty() && !self.lacks_members(now) {
-            return partners;
-        }
-        // Liveness is not known yet, so try a little of everything.
-        self.node.refresh_nearest(now);
-        let members: Vec<_> =
-            self.node.durable.members().map(|(_, m)| m.member_info.address).collect();
-        partners.extend(self.node.rng.choice(members));
-        partners.extend(self.node.rng.choice(&self.startup.seeds.addresses));
-        partners.extend(self.node.nearest.iter().take(2));
-        partners.extend(self.startup.gate.iter().flat_map(|gate| gate.peers(&self.inbox)));
-        partners.remove(&self.node.member_info.address);
-        partners
     }
 }

@@ -19,13 +19,16 @@ impl Engine {
         reply: Option<Reply>,
     ) {
         self.admissions.on_summary(now.steady, (from, sender));
+        if reply.as_ref().is_some_and(|reply| reply.tag.is_of(self.node.origin)) {
+            self.startup.questions.on_answer(from, &summary);
+        }
         if !self.may_exchange(now, from, sender, &summary) {
             return;
         }
         if self.node.durable.is_retired(sender) && self.node.is_ready() {
             self.node.out.send(from, Message::Disowned { member: sender, retired: true });
         }
-        self.starter().answer_summary((from, sender), &summary, ask, reply.is_some());
+        self.starter().answer_summary(now.steady, (from, sender), &summary, ask, reply.is_some());
         let reply = reply.filter(|reply| reply.tag.is_of(self.node.origin));
         let forked = self.fork.is_forked_from(&self.node, (from, sender), &summary);
         let verdict =

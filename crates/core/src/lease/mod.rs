@@ -72,7 +72,7 @@ pub struct Outlook {
     pub has_voice: bool,
     /// Whether it is in touch with most voters.
     pub has_voters: bool,
-    /// Whether it has peers, and none seems to serve.
+    /// Whether it has peers, and none seems to serve or has just been heard.
     pub is_alone: bool,
     /// How many members of its region seem to run, itself included, and how many there are.
     pub region: (usize, usize),

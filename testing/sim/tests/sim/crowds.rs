@@ -44,38 +44,6 @@ fn sent(world: &mut World, host: Host, time: Micros, kind: fn(&Message) -> bool)
 }
 
 #[test]
-fn known_issue_a_node_behind_a_thin_link_never_finishes_a_boot_of_all() -> Outcome {
-    let unready_after = |fate: fn(&mut World, Host)| {
-        let world = &mut crowd(0, 10, 4)?;
-        let thin = *by_seat(world).1.last().unwrap();
-        world.network.share_link([thin].into(), 12_000, SECOND);
-        world.run(5 * SECOND)?;
-        assert!(world.staleness(thin).is_some_and(|it| it < 3 * SECOND), "its link is too thin");
-        world.hosts().for_each(|host| fate(world, host));
-        world.hosts().for_each(|host| world.boot(host));
-        world.run(30 * SECOND)?;
-        Ok(world.hosts().filter(|it| !world.answers(*it)).count())
-    };
-    assert_eq!([unready_after(World::kill)?, unready_after(World::reboot)?], [0, 1]);
-    Ok(())
-}
-
-#[test]
-fn known_issue_booted_nodes_that_wait_swap_version_vectors_with_all() -> Outcome {
-    let world = &mut crowd(0, 10, 3)?;
-    let (voters, others) = by_seat(world);
-    world.hosts().for_each(|host| world.reboot(host));
-    voters[3..].iter().chain(&others).for_each(|host| world.boot(*host));
-    world.run(6 * SECOND)?;
-    let (host, began) = (others[0], world.now());
-    let vectors = sent(world, host, SECOND, |it| matches!(it, Message::VersionVector { .. }))?;
-    let peers = world.network.reached_since(host, began).len();
-    assert!(!world.answers(host), "it does not wait");
-    assert!(peers > 22 && vectors > 3 * peers, "{vectors} vectors in a second, to {peers} peers");
-    Ok(())
-}
-
-#[test]
 fn known_issue_a_few_ill_nodes_make_healthy_ones_call_each_other() -> Outcome {
     let world = &mut crowd(0, 8, 8)?;
     let region = voterless(world, 8).pop().unwrap();

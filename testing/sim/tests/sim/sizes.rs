@@ -7,6 +7,7 @@
 mod calm;
 mod cost;
 mod reports;
+mod starts;
 
 use meshrow_core::ids::SECOND;
 use meshrow_sim::network::Host;
@@ -28,11 +29,13 @@ pub struct Guard {
     /// The nodes in a region.
     pub each: usize,
     pub seed: u64,
+    /// If it names any, only these kinds of message count, and no dials.
+    pub only: &'static [&'static str],
 }
 
 impl Default for Guard {
     fn default() -> Self {
-        Self { regions: 10, each: 6, seed: meshrow_seeds::seed(0) }
+        Self { regions: 10, each: 6, seed: meshrow_seeds::seed(0), only: &[] }
     }
 }
 
@@ -62,7 +65,7 @@ impl Guard {
         let bill = |regions| {
             let world = &mut crowd(self.seed, regions, self.each)?;
             prelude(world)?;
-            Bill::of(world, &event).inspect(|bill| println!("{bill}"))
+            Bill::of(world, self.only, &event).inspect(|bill| println!("{bill}"))
         };
         let (small, large) = (bill(self.regions)?, bill(2 * self.regions)?);
         // A voter serves one node of each region, so it may do twice as much of everything.

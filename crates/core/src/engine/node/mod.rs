@@ -50,6 +50,8 @@ pub struct Node {
     pub saved_claim: Option<Arc<Bundle>>,
     pub clone_detector: CloneDetector,
     pub overlay: Overlay,
+    /// When a peer's frame last came.
+    pub heard_at: Micros,
     /// Live peers, nearest first.
     pub nearest: Vec<Address>,
     /// The members among them, and whether each is in another region.
@@ -89,6 +91,7 @@ impl Node {
             moved_at: (has_moved && matches!(boot.assurance, Assurance::Mark(_))).then_some(now),
             clone_detector: CloneDetector::new(member, origin, member_info.address, fleet_state),
             overlay: Overlay::new(member_info.address, &member_info.region, rng.u64(..), now),
+            heard_at: now,
             nearest: Vec::new(),
             circle: Vec::new(),
             nearest_until: 0,

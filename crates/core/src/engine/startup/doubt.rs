@@ -5,7 +5,7 @@
 //! has what it lost, or has itself heard from a majority of the other voters.
 
 use super::gate::ALONE;
-use super::vouchers::Group;
+use super::vouchers::{Group, addresses};
 use super::{Obstacle, Starter};
 use crate::consensus::majority;
 use crate::fleet_state::Member;
@@ -57,6 +57,18 @@ impl Starter<'_> {
         (held.voters() == [self.node.member] && waited < ALONE).then_some(Obstacle::Listening)
     }
 
+    /// Whether it must call every member. Any may be the last to hold what a disk is known to have lost. And none
+    /// knows where to ask a voter that has moved.
+    pub(super) fn needs_everyone(&self) -> bool {
+        let (held, startup) = (&self.node.durable, &self.startup);
+        let mut marks = startup.mark.iter().chain(&startup.shown_elsewhere);
+        let is_elsewhere = |id: &MemberId| !held.is_home_of(*id, self.node.member_info.address);
+        let has_moved_seat =
+            held.voters().iter().any(|id| *id == self.node.member && is_elsewhere(id));
+        startup.gate.is_some()
+            && (has_moved_seat || startup.is_member && marks.any(|it| !it.is_reached_by(held)))
+    }
+
     /// The voters whose word counts. A disk that starts at a new address may be an old clone, whose
     /// original holds more. So it counts only if every voter has answered, since any majority then
     /// includes one that has answered from a current disk.
@@ -95,7 +107,7 @@ impl Starter<'_> {
     /// Whether most voters may have held a write that it still lacks. One voter that is starting may be
     /// an image, and have lost the write. So a voter leaves out its own seat, and any other node one of
     /// those.
-    fn lacks_voters_after_boot(&self) -> bool {
+    pub(super) fn lacks_voters_after_boot(&self) -> bool {
         let (seats, others) = (self.node.durable.voters(), self.other_voters());
         let heard = self.reliably_heard(&others);
         if self.node.reboot.is_none() || heard.len() == others.len() {
@@ -111,24 +123,32 @@ impl Starter<'_> {
         self.startup.gate.as_ref().is_some_and(|it| it.is_running(id))
     }
 
-    /// The members that it may have to wait for, and that have yet to answer.
+    /// Whether it may have to wait for particular members.
+    fn needs_witnesses(&self) -> bool {
+        let startup = &self.startup;
+        !self.node.trust.is_vouched()
+            || startup.waits_for_voters
+            || startup.shown_elsewhere.is_some()
+    }
+
+    /// Those of them that have yet to answer.
     pub(super) fn unheard_by_member(&self) -> Vec<Address> {
-        let (startup, is_vouched) = (&self.startup, self.node.trust.is_vouched());
-        let Some(gate) = &startup.gate else { return Vec::new() };
-        if is_vouched && !startup.waits_for_voters && startup.shown_elsewhere.is_none() {
+        let Some(gate) = self.startup.gate.as_ref().filter(|_| self.needs_witnesses()) else {
             return Vec::new();
-        }
-        let needs_starts =
-            self.startup.is_moving(self.node) || !is_vouched && self.lacks_voters_after_boot();
-        let awaits_start =
-            |id| needs_starts && self.node.durable.voters().contains(&id) && !gate.is_running(id);
-        let asked = self.region().into_iter().chain(self.other_voters());
-        let is_silent = |id| !gate.has_heard_original(id, &self.node.durable);
-        let unheard = asked.filter(|(id, _)| is_silent(*id) || awaits_start(*id));
-        let mut addresses: Vec<_> = unheard.map(|(_, member)| member.member_info.address).collect();
-        addresses.sort_unstable();
-        addresses.dedup();
-        addresses
+        };
+        let mut unheard = [self.region(), self.other_voters()].concat();
+        unheard.retain(|(id, _)| !gate.has_heard_original(*id, &self.node.durable));
+        addresses(unheard)
+    }
+
+    /// The voters that have answered, and whose word would count for more if they ran.
+    pub(super) fn voters_yet_to_start(&self) -> Vec<Address> {
+        let Some(gate) = &self.startup.gate else { return Vec::new() };
+        let needs_starts = self.startup.is_moving(self.node)
+            || !self.node.trust.is_vouched() && self.lacks_voters_after_boot();
+        let mut voters = self.other_voters();
+        voters.retain(|(id, _)| needs_starts && gate.has_answered(*id) && !gate.is_running(*id));
+        addresses(voters)
     }
 
     fn region(&self) -> Group<'_> {

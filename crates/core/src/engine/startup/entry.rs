@@ -51,9 +51,16 @@ impl Starter<'_> {
         self.consensus.judge_disk(self.node.origin, assurance, &self.node.durable);
     }
 
+    /// Pulls have waited for it, and need new summaries.
+    pub fn on_snapshot_ended(&mut self) {
+        self.startup.questions.start_afresh(self.node.durable.origins().len());
+        self.timers.exchange_now();
+    }
+
     /// Nothing listens at a peer's address.
     pub fn on_absent(&mut self, now: Now, peer: Address) {
         self.node.clone_detector.on_unreachable(now.steady, peer);
+        self.startup.questions.on_unreachable(peer);
         if self.startup.gate.is_some() {
             self.startup.seeds.on_answer(now.steady, peer, FleetId::default());
         }
@@ -81,15 +88,13 @@ impl Starter<'_> {
         }
     }
 
-    pub fn ask_witnesses(&mut self) {
-        let unheard = match &self.startup.gate {
+    /// The peers whose own word it waits for.
+    pub(super) fn unheard_witnesses(&self) -> Vec<Address> {
+        match &self.startup.gate {
             Some(gate) if !self.node.durable.has_started(self.node.member) => {
                 gate.unheard_by_newcomer(&self.node.durable)
             }
             _ => self.unheard_by_member(),
-        };
-        for peer in unheard {
-            self.node.send_summary(peer, Some(Purpose::Witness), None);
         }
     }
 
@@ -115,7 +120,7 @@ impl Starter<'_> {
         let state = if expelled {
             State::Expelled
         } else if fleet_state.origins().contains_key(&self.node.origin) {
-            self.await_vouchers()
+            self.await_vouchers(now.steady)
         } else {
             self.approach(now.steady)
         };
@@ -153,13 +158,13 @@ impl Starter<'_> {
     }
 
     /// The state of a run whose start is synced.
-    fn await_vouchers(&mut self) -> State {
+    fn await_vouchers(&mut self, now: Micros) -> State {
         if let Some(gate) = self.startup.gate.take() {
             if self.startup.is_member {
                 self.startup.vouchers.owed = gate.held_of_retired(&self.node.durable, self.inbox);
             }
             self.save_trust();
-            self.announce_start();
+            self.announce_start(now);
         }
         self.review_trust();
         if self.node.is_ready() {
@@ -279,7 +284,7 @@ impl Starter<'_> {
         if std::mem::replace(&mut self.node.out.fleet, fleet) != fleet {
             // The nearest answers first, and catching up begins with that one.
             for seed in self.startup.seeds.members_of(fleet) {
-                self.node.send_summary(seed, Some(Purpose::Exchange), None);
+                self.ask(now, seed, Purpose::Exchange);
             }
         }
         Ok(())

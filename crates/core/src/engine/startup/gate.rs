@@ -3,6 +3,9 @@
 //! A returning member catches up with up to three peers. If none answers for a while, and its
 //! disk is known to be current, the gate opens anyway. A new member must hear from particular peers,
 //! as [`newcomer`] explains.
+//!
+//! The peers that it catches up with are its *targets*. They are the witnesses that it has asked for by name,
+//! and a few others, so their number does not grow with the fleet.
 
 mod newcomer;
 mod unshared;
@@ -25,6 +28,10 @@ const ONLY_SEEDS: Micros = SECOND;
 /// After the first running peer answers, others have this long to show that they hold more.
 const SECOND_OPINION: Micros = 300 * MILLI;
 const ENOUGH_OPINIONS: usize = 3;
+/// A node that knows of no more members than this takes them all as targets while they are starting.
+const FEW: usize = 12;
+/// How long the goal of a target that has fallen silent is kept.
+const MEMORY: Micros = 60 * SECOND;
 /// A starting node looks at its gate far more often than this.
 const STALL: Micros = SECOND;
 /// How long peers may take none of what only this disk holds, before it counts as refused.
@@ -49,6 +56,10 @@ pub struct Gate {
     others: usize,
     second_opinion: Micros,
     targets: BTreeMap<Address, Target>,
+    /// Those that have left a question unanswered. If one is only slow, a new goal would always be higher.
+    lapsed: BTreeMap<Address, Target>,
+    /// Whether any number of starting peers may become targets.
+    pub takes_everyone: bool,
     shunned: BTreeMap<Address, Micros>,
     /// Addresses at which something other than a member has answered.
     absent: BTreeSet<Address>,
@@ -68,7 +79,7 @@ pub struct Gate {
 #[derive(Debug)]
 struct Target {
     member: MemberId,
-    /// The peer's first summary, less anything that it has since ceased to hold.
+    /// The peer's first summary, less what this node holds, and what the peer has since ceased to hold.
     goal: VersionVector,
     latest: VersionVector,
     is_witness: bool,
@@ -79,7 +90,8 @@ struct Target {
     /// Whether what it holds of frozen origins is left for later.
     skips_frozen: bool,
     first_at: Micros,
-    latest_at: Micros,
+    /// Since when it has owed an answer.
+    asked_at: Option<Micros>,
 }
 
 impl Gate {
@@ -102,6 +114,8 @@ impl Gate {
             others,
             second_opinion: SECOND_OPINION,
             targets: BTreeMap::new(),
+            lapsed: BTreeMap::new(),
+            takes_everyone: false,
             shunned: BTreeMap::new(),
             absent: BTreeSet::new(),
             quiet_since: now,
@@ -134,6 +148,41 @@ impl Gate {
         self.targets.iter().filter(move |(_, target)| needed(target)).map(|(peer, _)| *peer)
     }
 
+    /// Whether its peers' counts of what they lack decide if this disk is refused.
+    pub fn counts_unshared(&self) -> bool {
+        self.unshared.is_some()
+    }
+
+    pub fn on_question(&mut self, now: Micros, peer: Address) {
+        self.targets.entry(peer).and_modify(|it| it.asked_at = it.asked_at.or(Some(now)));
+    }
+
+    /// Whether an answer from this peer could tell it something, though it is no witness.
+    pub fn wants_word_of(&self, peer: Address, standing: Option<Standing>) -> bool {
+        match self.targets.get(&peer) {
+            Some(target) => standing.is_some_and(|it| it != target.latest.standing),
+            None => self.has_room_for(standing.unwrap_or(Standing::Starting)),
+        }
+    }
+
+    /// Whether the fleet is large, and one of its voters has answered as a witness.
+    pub fn has_heard_a_voter_of_many(&self, held: &FleetState) -> bool {
+        self.others > FEW && self.voters(held).any(|(id, _)| self.witness_for(id, held).is_some())
+    }
+
+    pub fn has_enough_opinions(&self) -> bool {
+        self.running().count() >= ENOUGH_OPINIONS
+    }
+
+    fn has_room_for(&self, standing: Standing) -> bool {
+        let is_spare = |it: &&Target| !it.is_witness && it.latest.standing != Standing::Ready;
+        let most = if self.others <= FEW { FEW } else { ENOUGH_OPINIONS };
+        !self.has_enough_opinions()
+            && (standing == Standing::Ready
+                || self.takes_everyone
+                || self.targets.values().filter(is_spare).count() < most)
+    }
+
     /// The members' disks that have answered lately.
     pub fn answering(&self) -> impl Iterator<Item = Address> {
         self.targets.keys().copied()
@@ -146,6 +195,7 @@ impl Gate {
 
     pub fn forget(&mut self, peer: Address) {
         self.targets.remove(&peer);
+        self.lapsed.remove(&peer);
         self.absent.insert(peer);
     }
 
@@ -175,15 +225,19 @@ impl Gate {
         if self.targets.get(&from).is_some_and(|it| it.member == member && is_ahead(it)) {
             return;
         }
-        let is_full = self.running().count() >= ENOUGH_OPINIONS;
+        let is_full = !self.has_room_for(summary.standing);
         let is_witness = reply.tag.purpose == Purpose::Witness;
+        let lapsed = self.lapsed.remove(&from).filter(|it| {
+            it.member == member && it.goal.decree <= summary.decree && (it.is_witness || !is_full)
+        });
+        self.targets.extend(lapsed.map(|target| (from, target)));
         match self.targets.get_mut(&from).filter(|target| target.member == member) {
             Some(target)
                 if target.latest.standing == summary.standing
                     && target.is_witness >= is_witness =>
             {
                 target.goal.lower_to(summary);
-                (target.latest, target.latest_at) = (summary.clone(), now);
+                (target.latest, target.asked_at) = (summary.clone(), None);
                 target.lacks = reply.lacks;
                 target.has_booted = target.has_booted.max(reply.has_booted);
             }
@@ -198,7 +252,7 @@ impl Gate {
                     lacks: reply.lacks.or(known.and_then(|it| it.lacks)),
                     skips_frozen: summary.standing == Standing::Starting,
                     first_at: now,
-                    latest_at: now,
+                    asked_at: None,
                 };
                 self.targets.insert(from, target);
             }
@@ -207,6 +261,12 @@ impl Gate {
 
     fn running(&self) -> impl Iterator<Item = (&Address, &Target)> {
         self.targets.iter().filter(|(_, target)| target.latest.standing == Standing::Ready)
+    }
+
+    /// The targets that were running when they last answered, or are known to have started since.
+    pub fn running_or(&self, has_started: impl Fn(MemberId) -> bool) -> Vec<Address> {
+        let runs = |it: &Target| it.latest.standing == Standing::Ready || has_started(it.member);
+        self.targets.iter().filter(|(_, it)| runs(it)).map(|(peer, _)| *peer).collect()
     }
 
     pub fn has_answered(&self, member: MemberId) -> bool {
@@ -260,17 +320,20 @@ impl Gate {
             (self.quiet_since, self.since, self.unshared) = (now, now, None);
         }
         let is_new = self.patience.is_none() && !held.has_started(self.me.member);
-        self.targets.retain(|_, target| {
+        let silent = self.targets.extract_if(.., |_, target| {
+            target.goal.leave_out(held);
             // If this node took a rolled-back disk's start, the peer vouches for the other copy's
             // last writes only after this node has started and reported that.
             target.skips_frozen |= !is_new && now >= target.first_at + HANDOVER;
             // Nobody asks a witness again while its answer needs no update.
             let is_done = self.unshared.is_none() && target.is_reached(held, inbox);
             if target.is_witness && (held.is_empty() || is_done) {
-                target.latest_at = now;
+                target.asked_at = None;
             }
-            now < target.latest_at + ALONE
+            target.asked_at.is_some_and(|at| at + ALONE <= now)
         });
+        self.lapsed.extend(silent);
+        self.lapsed.retain(|_, it| it.asked_at.is_some_and(|at| now < at + MEMORY));
         let may_be_late = is_new && (self.me.has_data || held.has_ended_origins());
         // Some of the peers may be rolled-back disks, which take what nobody else does.
         let takers = if is_rolled_back { usize::MAX } else { 2 * usize::from(may_be_late) };
@@ -287,12 +350,12 @@ impl Gate {
         if self.unshared.is_some() {
             return Passage::Closed(Obstacle::Unshared);
         }
-        if is_new { self.as_newcomer(now, held) } else { self.as_member(now) }
+        if is_new { self.as_newcomer(now, held) } else { self.as_member(now, held) }
     }
 
-    fn as_member(&self, now: Micros) -> Passage {
+    fn as_member(&self, now: Micros, held: &FleetState) -> Passage {
         let Some(first_at) = self.running().map(|(_, target)| target.first_at).min() else {
-            return self.without_running_peers(now);
+            return self.without_running_peers(now, held);
         };
         let enough = self.running().count() >= ENOUGH_OPINIONS.min(self.others.max(1));
         if !enough && now < first_at + self.second_opinion {
@@ -302,16 +365,19 @@ impl Gate {
     }
 
     /// No peer answers, or all that do are starting too.
-    fn without_running_peers(&self, now: Micros) -> Passage {
+    fn without_running_peers(&self, now: Micros, held: &FleetState) -> Passage {
         let alone = self.targets.is_empty();
-        let all_here = !alone && self.targets.len() >= self.others;
+        // The voters stand for a large fleet, which is never heard in full.
+        let has_voters = self.has_heard_a_voter_of_many(held)
+            && self.voters(held).all(|(id, _)| self.witness_for(id, held).is_some());
+        let all_here = !alone && (self.targets.len() >= self.others || has_voters);
         let open = self.patience.is_some_and(|wait| all_here || now - self.quiet_since >= wait);
         if open { Passage::Open { alone } } else { Passage::Closed(Obstacle::NoPeer) }
     }
 
     /// Whether no running peer has answered for a long while.
     pub fn is_friendless(&self, now: Micros) -> bool {
-        now >= self.quiet_since + ALONE
+        now >= self.quiet_since + ALONE && self.running().next().is_none()
     }
 
     /// The other voters that have started, or whose disks have.
@@ -338,6 +404,11 @@ impl VersionVector {
         for (origin, version) in &mut self.held {
             *version = later.version(*origin).min(*version);
         }
+    }
+
+    /// Leaves out what this node has, so that a look at a goal costs only as much as is left of it.
+    pub(super) fn leave_out(&mut self, held: &FleetState) {
+        self.held.retain(|(origin, version)| held.version(*origin) < *version);
     }
 
     pub(super) fn is_reached_by(

@@ -9,6 +9,8 @@
 //! 4. The node writes its start.
 //! 5. Such a disk then waits until its [`vouchers`] hold that start.
 //! 6. It and a new member answer clients once they have the [`claims`] that the voters had saved.
+//!
+//! All along, its [`questions`] are paced.
 
 mod claims;
 mod doubt;
@@ -17,6 +19,7 @@ mod gate;
 mod moved;
 mod obstacle;
 mod peers;
+mod questions;
 mod seeds;
 mod vacancies;
 mod vouchers;
@@ -26,6 +29,8 @@ use self::gate::Gate;
 use self::moved::MovedDisk;
 pub use self::obstacle::Obstacle;
 pub use self::peers::PeerVerdict;
+pub use self::questions::ASK;
+use self::questions::Questions;
 use self::seeds::Seeds;
 use self::vacancies::Tenants;
 use self::vouchers::Vouchers;
@@ -68,6 +73,7 @@ pub struct Startup {
     /// Present until the run has written its start.
     pub gate: Option<Gate>,
     pub seeds: Seeds,
+    pub questions: Questions,
     /// When it may next ask to be admitted. It is zero until it has asked.
     join_at: Micros,
     /// When it may next ask the writer for its start.
@@ -123,6 +129,7 @@ impl Startup {
                     .given(assurance, fleet_state),
             ),
             seeds: Seeds::default(),
+            questions: Questions::default(),
             join_at: 0,
             start_at: 0,
             moved,

@@ -18,9 +18,11 @@ pub enum PeerVerdict {
 }
 
 impl Starter<'_> {
-    /// Tells the asker what this node holds of its member. A starting node asks the same back.
+    /// Tells the asker what this node holds of its member. A starting node asks the same back, if it has
+    /// a use for the answer.
     pub fn answer_summary(
         &mut self,
+        now: Micros,
         (from, sender): (Address, MemberId),
         summary: &VersionVector,
         ask: Option<Tag>,
@@ -38,8 +40,8 @@ impl Starter<'_> {
         let is_witness = (former_home.is_some() || self.node.durable.idle_twin(sender).is_some())
             && (self.node.durable.has_started(self.node.member)
                 || self.node.durable.admits_run(self.node.member, self.node.origin));
-        let purpose = if is_witness { Purpose::Witness } else { Purpose::Exchange };
-        let ask_back = (self.startup.gate.is_some() && !is_reply).then_some(purpose);
+        let ask_back = self.question_for(now, (from, summary), is_witness).filter(|_| !is_reply);
+        ask_back.into_iter().for_each(|purpose| self.note_question(now, from, purpose));
         if ask.is_some() || ask_back.is_some() {
             let reply = ask.map(|tag| Reply {
                 tag,
@@ -60,6 +62,24 @@ impl Starter<'_> {
             }
             self.node.send_summary(from, ask_back, reply);
         }
+    }
+
+    /// What a starting node asks a peer that has called it.
+    fn question_for(
+        &self,
+        now: Micros,
+        (peer, summary): (Address, &VersionVector),
+        has_moved: bool,
+    ) -> Option<Purpose> {
+        let gate = self.startup.gate.as_ref()?;
+        let purpose = if has_moved || self.unheard_witnesses().contains(&peer) {
+            Purpose::Witness
+        } else if gate.wants_word_of(peer, Some(summary.standing)) || self.needs_everyone() {
+            Purpose::Exchange
+        } else {
+            return None;
+        };
+        self.startup.questions.may_ask_back(now, peer, purpose).then_some(purpose)
     }
 
     fn news_of_boot(&self, asker: &VersionVector) -> Option<bool> {
@@ -104,7 +124,7 @@ impl Starter<'_> {
             self.timers.on_members_answer(now);
         }
         if seeks_vouchers {
-            self.startup.vouchers.on_summary(sender, summary, self.node.origin);
+            self.note_taker(sender, summary);
         }
         if self.is_sealed_off(summary, reply.as_ref()) {
             self.set_trust(DiskTrust::Image);
@@ -119,9 +139,11 @@ impl Starter<'_> {
         }
         let reply =
             reply.map(|it| Reply { lacks: self.refused_by(sender, summary, it.lacks), ..it });
+        let needs_everyone = self.needs_everyone();
         if let Some(gate) = &mut self.startup.gate {
             // Only a reply says whether this disk was rolled back.
             let Some(reply) = &reply else { return PeerVerdict::TooEarly };
+            gate.takes_everyone = needs_everyone;
             gate.on_reply(now, (from, sender), summary, reply);
             self.startup.claims.on_reply(reply);
             // What only another newcomer holds may be what every member refuses.

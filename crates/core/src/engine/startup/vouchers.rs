@@ -10,20 +10,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::questions::{ASK, ASKED_AGAIN, Backoff};
 use super::{Obstacle, Starter, Startup};
 use crate::consensus::majority;
 use crate::control::Control;
 use crate::engine::Action;
 use crate::engine::node::{MAX_NEIGHBOURS, Node};
 use crate::fleet_state::Member;
-use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
+use crate::ids::{Address, MemberId, Micros, OriginId, SECOND, TxnId};
 use crate::replica::trust::DiskTrust;
 use crate::wire::{Hold, Message, Purpose, Reply, Standing, VersionVector};
 
-const ASK: Micros = 300 * MILLI;
 const NEAREST_ASKED: usize = 3;
-/// How many more members a waiting node asks each time. One that serves asks one.
-const ASKED_IN_TURN: usize = 12;
+/// How many proven members are asked for their summaries at once. They are enough for a proof.
+const PROVERS: usize = 2;
+/// How many more members a waiting node asks each time, while the voters are silent. One that serves asks one.
+const ASKED_IN_TURN: usize = 2;
 /// A boot beside running peers, or with all of them, has its proof well before this.
 const USUAL_WAIT: Micros = 10 * SECOND;
 
@@ -33,26 +35,20 @@ pub type Group<'a> = Vec<(MemberId, &'a Member)>;
 pub struct Vouchers {
     /// The proven members that hold this run's start, or that run while it has none.
     proven: BTreeSet<MemberId>,
-    /// The members that hold the start, and what else each held when it first said so.
+    /// The members that hold the start, and what else each held when it first said so, and this node lacks.
     takers: BTreeMap<MemberId, VersionVector>,
     /// When it first and last asked.
     asked: Option<(Micros, Micros)>,
+    /// Its rounds of asking who is proven.
+    holds: Backoff,
+    /// Its rounds of asking for more summaries than those of the first proven members.
+    polls: Backoff,
     turn: usize,
     /// No seal can go further on this run's word. It is set once the node serves.
     sealable: Option<Micros>,
     /// What voters held of retired members' origins, which the gate leaves for later.
     pub owed: Vec<(OriginId, u64)>,
     has_reported: bool,
-}
-
-impl Vouchers {
-    pub fn on_summary(&mut self, peer: MemberId, summary: &VersionVector, run: OriginId) {
-        if summary.standing != Standing::Outsider && summary.version(run) > 0 {
-            self.takers.entry(peer).or_insert_with(|| summary.clone()).lower_to(summary);
-        } else {
-            self.takers.remove(&peer);
-        }
-    }
 }
 
 impl Startup {
@@ -68,6 +64,24 @@ impl Startup {
 }
 
 impl Starter<'_> {
+    /// Notes whether a peer holds this run's start, if its word can count.
+    pub(super) fn note_taker(&mut self, peer: MemberId, summary: &VersionVector) {
+        if summary.standing == Standing::Outsider || summary.version(self.node.origin) == 0 {
+            self.startup.vouchers.takers.remove(&peer);
+        } else if self.may_vouch(peer) {
+            let takers = &mut self.startup.vouchers.takers;
+            takers.entry(peer).or_insert_with(|| summary.clone()).lower_to(summary);
+        }
+    }
+
+    fn may_vouch(&self, peer: MemberId) -> bool {
+        let held = &self.node.durable;
+        self.startup.vouchers.proven.contains(&peer)
+            || held.voters().contains(&peer)
+            || held.stand_ins().contains(&peer)
+            || self.other_voters().iter().any(|it| it.0 == peer)
+    }
+
     /// Whether it has caught up with a member, which also holds this run's start if there is one.
     pub(super) fn has_heard(&self, id: MemberId) -> bool {
         self.has_heard_as(id)
@@ -171,16 +185,22 @@ impl Starter<'_> {
     }
 
     /// The start is synced, so only a word that covers it counts from now on.
-    pub(super) fn announce_start(&mut self) {
+    pub(super) fn announce_start(&mut self, now: Micros) {
+        self.startup.questions.start_afresh(self.node.durable.origins().len());
+        self.startup.vouchers.holds = Backoff::default();
+        self.startup.vouchers.polls = Backoff::default();
+        // Two proven members may save it a vector from each voter.
+        self.startup.vouchers.polls.note(now);
         let proven = std::mem::take(&mut self.startup.vouchers.proven);
-        let proven = self.group(|id, _| proven.contains(&id));
-        self.ask_if_proven(proven.iter().map(|it| it.1.member_info.address).collect());
+        let proven = addresses(self.group(|id, _| proven.contains(&id)));
+        self.ask_if_proven(proven.into_iter().collect());
     }
 
     pub(super) fn review_trust(&mut self) {
         if self.node.trust.is_proven() {
             return;
         }
+        self.startup.vouchers.takers.values_mut().for_each(|it| it.leave_out(&self.node.durable));
         if let Some(me) =
             self.node.durable.member(self.node.member).filter(|_| self.node.trust.is_vouched())
         {
@@ -232,25 +252,65 @@ impl Starter<'_> {
         }
         let since = asked.map_or(now, |(first, _)| first);
         self.startup.vouchers.asked = Some((since, now));
-        self.node.reboot.iter_mut().for_each(|it| it.peers = self.startup.answering());
+        self.seek_fresh_peers();
+        let longest = self.startup.questions.longest_pause().min(SECOND);
+        if self.startup.vouchers.holds.is_due(now, longest) {
+            self.startup.vouchers.holds.note(now);
+            self.seek_proven(now, since);
+        }
+        // Nobody is proven before the voters are, so their questions do not wait.
+        let is_voter = self.node.durable.voters().contains(&self.node.member);
+        if is_voter || self.startup.vouchers.polls.is_due(now, self.startup.questions.patience()) {
+            self.startup.vouchers.polls.note(now);
+            self.ask_unheard(now);
+        }
+    }
+
+    /// Chooses whom to ask how fresh they are, if the voters' word is not enough.
+    fn seek_fresh_peers(&mut self) {
+        let gate = self.startup.gate.as_ref().filter(|_| self.lacks_voters_after_boot());
+        let is_serving = |id| self.startup.vouchers.proven.contains(&id);
+        let peers = Vec::from_iter(gate.iter().flat_map(|it| it.running_or(is_serving)));
+        let peers = self.node.rng.choose_multiple(peers, NEAREST_ASKED);
+        self.node.reboot.iter_mut().for_each(|it| it.peers.clone_from(&peers));
+    }
+
+    fn seek_proven(&mut self, now: Micros, since: Micros) {
         // Its neighbours may all have booted too, and one far member be the only proven one.
+        let trust = self.node.trust;
         let more = if trust.is_vouched() || now < since + SECOND { 1 } else { ASKED_IN_TURN };
+        let has_voters = self.startup.gate.is_some()
+            && !self.lacks_voters_after_boot()
+            && self.lack_of_vouchers().is_none();
+        let more = if has_voters { 0 } else { more };
         self.startup.vouchers.turn += more;
         self.node.refresh_nearest(now);
-        let all: Vec<_> =
-            self.node.durable.members().map(|(_, it)| it.member_info.address).collect();
-        let turn = self.startup.vouchers.turn.wrapping_add(self.node.origin.0 as usize);
-        let in_turn = all.iter().cycle().skip(turn % all.len().max(1)).take(more).copied();
+        let in_turn = self.members_at(self.startup.vouchers.turn, more).into_iter();
         let near = self.node.circle.iter().take(NEAREST_ASKED).map(|peer| peer.0);
         let running = self.startup.gate.iter().flat_map(|gate| gate.sponsors());
-        self.ask_if_proven(in_turn.chain(near).chain(running).collect());
-        if self.startup.gate.is_none() {
-            let unheard = self.other_voters().into_iter().filter(|it| !self.has_heard(it.0));
-            let asked = unheard.chain(self.voters_ahead()).map(|it| it.1.member_info.address);
-            for voter in asked.collect::<BTreeSet<_>>() {
-                self.node.send_summary(voter, Some(Purpose::Exchange), None);
+        let voters = addresses(self.group(|id, _| self.node.durable.voters().contains(&id)));
+        let mut asked: BTreeSet<_> = in_turn.chain(near).chain(running).chain(voters).collect();
+        let known = addresses(self.group(|id, _| self.startup.vouchers.proven.contains(&id)));
+        asked.retain(|peer| !known.contains(peer));
+        self.ask_if_proven(asked);
+    }
+
+    /// Asks for the summaries of the members whose word would count.
+    fn ask_unheard(&mut self, now: Micros) {
+        let Vouchers { proven, takers, .. } = &self.startup.vouchers;
+        let mut some = self.group(|id, _| proven.contains(&id) && !self.has_heard(id));
+        if self.startup.gate.is_some() {
+            for peer in addresses(some).into_iter().take(PROVERS) {
+                self.ask(now, peer, Purpose::Witness);
             }
+            return;
         }
+        let unheard = self.other_voters().into_iter().filter(|it| !self.has_heard(it.0));
+        let (behind, silent): (Group, Group) = unheard.partition(|it| takers.contains_key(&it.0));
+        some.extend(behind.into_iter().chain(self.voters_ahead()));
+        let (silent, some) = (addresses(silent), addresses(some));
+        self.ask_some(now, silent, usize::MAX);
+        self.ask_some(now, some, ASKED_AGAIN);
     }
 
     /// Only a proven member answers a `Hold`.
@@ -262,10 +322,16 @@ impl Starter<'_> {
         peers.into_iter().for_each(|peer| self.node.out.send(peer, Message::Hold(hold.clone())));
     }
 
-    pub fn on_proven_peer(&mut self, from: Address, member: MemberId) {
-        self.startup.vouchers.proven.insert(member);
-        if !self.node.trust.is_proven() && !self.has_heard(member) {
-            self.node.send_summary(from, Some(Purpose::Witness), None);
+    /// The first to answer are the nearest. Others are asked only if those take too long.
+    pub fn on_proven_peer(&mut self, now: Micros, from: Address, member: MemberId) {
+        let proven = &mut self.startup.vouchers.proven;
+        let is_among_first = proven.insert(member) && proven.len() <= PROVERS;
+        if is_among_first && !self.node.trust.is_proven() && !self.has_heard(member) {
+            self.ask_now(now, from, Purpose::Witness);
         }
     }
+}
+
+pub fn addresses(group: Group) -> Vec<Address> {
+    group.into_iter().map(|(_, member)| member.member_info.address).collect()
 }

@@ -34,23 +34,30 @@ pub struct Bill {
 }
 
 impl Bill {
-    pub fn of(world: &mut World, event: impl FnOnce(&mut World) -> Outcome) -> Outcome<Self> {
+    pub fn of(
+        world: &mut World,
+        only: &[&str],
+        event: impl FnOnce(&mut World) -> Outcome,
+    ) -> Outcome<Self> {
         let began = world.now();
         (world.tap, world.network.dials) = (Some(Vec::new()), Some(Default::default()));
         event(world)?;
         let mut costs = vec![Cost::default(); world.machines.len()];
         let (mut by_kind, mut kinds) = (BTreeMap::<_, (_, _)>::new(), BTreeMap::<Bytes, _>::new());
         for (host, frame) in world.tap.take().expect("the event leaves the tap alone") {
-            costs[host].frames += 1;
-            costs[host].bytes += frame.len();
             // Writing a whole message out is slow, and its first bytes give its kind.
             let (_, message) = postcard::take_from_bytes::<Sender>(&frame).unwrap();
             let start = frame.slice_ref(&message[..message.len().min(2)]);
             let kind: &String = kinds.entry(start).or_insert_with(|| kind_of(&frame));
+            if only.is_empty() || only.contains(&kind.as_str()) {
+                costs[host].frames += 1;
+                costs[host].bytes += frame.len();
+            }
             let (frames, bytes) = by_kind.entry(kind.clone()).or_default();
             (*frames, *bytes) = (*frames + 1, *bytes + frame.len());
         }
-        world.network.dials.take().into_iter().flatten().for_each(|it| costs[it.0].dials += 1);
+        let dials = world.network.dials.take().filter(|_| only.is_empty());
+        dials.into_iter().flatten().for_each(|it| costs[it.0].dials += 1);
         let ranked = |hosts: &[Host], rank: usize| {
             let at_rank = |count: fn(&Cost) -> usize| {
                 let mut counts = Vec::from_iter(hosts.iter().map(|host| count(&costs[*host])));

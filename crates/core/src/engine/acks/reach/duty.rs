@@ -4,12 +4,14 @@ use super::liveness::{Liveness, can_tell};
 use crate::consensus::majority;
 use crate::engine::Now;
 use crate::engine::node::Node;
-use crate::ids::Micros;
+use crate::ids::{Micros, SECOND};
 use crate::lease::{Duty, Outlook};
 use crate::overlay::Conduct;
 
 /// So many of a region that is cut off are janitors, since one may be unable to do the work.
 const LOCAL_JANITORS: usize = 2;
+/// Neighbours ping each second. Some peers go on seeming to serve for longer than this after a cut.
+const SILENCE: Micros = 2 * SECOND;
 
 pub fn outlook(
     node: &mut Node,
@@ -44,7 +46,8 @@ pub fn outlook(
             _ => node.overlay.clocks().passed(now, wall),
         },
     });
-    let is_alone = serving.len() == 1 && node.durable.members().nth(1).is_some();
+    let is_deaf = now >= node.heard_at + SILENCE;
+    let is_alone = (serving.len() == 1 || is_deaf) && node.durable.members().nth(1).is_some();
     Outlook { now, has_voice, has_voters, is_alone, region: (running.len(), region.len()), duty }
 }
 

@@ -28,6 +28,10 @@ impl Gate {
         held: &FleetState,
         inbox: &Inbox,
     ) {
+        if takers == 0 {
+            self.unshared = None;
+            return;
+        }
         let asks_all = takers == usize::MAX;
         // Copies of one disk count as one.
         let (mut by_member, mut awaits_count) = (BTreeMap::new(), false);
@@ -38,7 +42,7 @@ impl Gate {
             awaits_count |= asks_all && lacks != target.lacks;
             *least = lacks.unwrap_or(u64::MAX).min(*least);
         }
-        let of_voters = self.lacked_by_voters(&by_member, held).filter(|_| takers > 0);
+        let of_voters = self.lacked_by_voters(&by_member, held);
         let mut lacks: Vec<_> = by_member.into_values().collect();
         lacks.sort_unstable();
         if asks_all {

@@ -44,7 +44,8 @@ pub fn read_out(
             let mut reader = ChangeReader::new(&file, &stretches)?;
             jobs.work(|stretch, give| {
                 let unwanted = || io::Error::from(io::ErrorKind::BrokenPipe).into();
-                let send = |part| give(part).then_some(()).ok_or_else(unwanted);
+                let send =
+                    |part: Vec<u8>| give(part.len(), part).then_some(()).ok_or_else(unwanted);
                 Ok(reader.read(&file, stretch, &wanted, send)?)
             })
         },
@@ -71,7 +72,7 @@ pub fn merge(
             let file = open()?;
             let mut judge = Judge::new(&file)?;
             jobs.work(|part, give| {
-                give(judge.settle_part(&file, &part, lacks)?);
+                give(part.bytes(), judge.settle_part(&file, &part, lacks)?);
                 Ok(())
             })
         },

@@ -7,8 +7,12 @@ use parking_lot::Mutex;
 
 use crate::Error;
 
-/// `None` ends a job, so that one whose thread has failed is not taken for done.
-type Yield<T> = Option<T>;
+/// The queues count yields, so a thread that gives a larger one waits until it has been taken.
+const MOST_QUEUED_BYTES: usize = 1 << 20;
+
+/// `None` ends a job, so that one whose thread has failed is not taken for done. Dropping the
+/// sender tells the thread that the yield has been taken.
+type Yield<T> = Option<(T, Option<SyncSender<()>>)>;
 type Outlet<T> = SyncSender<Yield<T>>;
 
 /// Where the threads get their jobs.
@@ -25,15 +29,19 @@ struct Source<'a, J, T> {
 }
 
 impl<J, T> Jobs<'_, J, T> {
-    /// Does jobs until none is left, or wanted. `give` says `false` if the rest is not.
+    /// Does jobs until none is left, or wanted. `give` takes a yield after its size in bytes, and says
+    /// `false` if the rest is not.
     pub fn work(
         &self,
-        mut work: impl FnMut(J, &dyn Fn(T) -> bool) -> Result<(), Error>,
+        mut work: impl FnMut(J, &dyn Fn(usize, T) -> bool) -> Result<(), Error>,
     ) -> Result<(), Error> {
         while let Some((job, out)) = self.take()? {
             let is_wanted = std::cell::Cell::new(true);
-            let done = work(job, &|it| {
-                is_wanted.set(out.send(Some(it)).is_ok());
+            let done = work(job, &|bytes, it| {
+                let (held, taken) =
+                    (bytes > MOST_QUEUED_BYTES).then(|| mpsc::sync_channel(0)).unzip();
+                is_wanted.set(out.send(Some((it, held))).is_ok());
+                let _ = taken.map(|taken| taken.recv());
                 is_wanted.get()
             });
             if !is_wanted.get() || done.map(|()| out.send(None))?.is_err() {
@@ -97,7 +105,7 @@ impl Crew {
             };
             let threads = (0..self.threads.max(1)).map(start).collect::<Result<Vec<_>, _>>()?;
             let taken = begun.into_iter().try_for_each(|yields| {
-                while let Some(it) = yields.recv().map_err(|_| met_a_bug())? {
+                while let Some((it, _held)) = yields.recv().map_err(|_| met_a_bug())? {
                     take(it)?;
                 }
                 Ok(())
@@ -139,13 +147,35 @@ mod tests {
                 check(Fault::Start, 50)?;
                 jobs.work(|job, give| {
                     check(Fault::Panic, job).unwrap();
-                    (0..job % 7).for_each(|step| _ = give((job, step)));
+                    (0..job % 7).for_each(|step| {
+                        _ = give(job as usize % 3 * MOST_QUEUED_BYTES, (job, step))
+                    });
                     check(Fault::Work, job)
                 })
             },
             |it| check(Fault::Take, it.0).map(|()| taken.push(it)),
         )?;
         Ok(taken)
+    }
+
+    #[test]
+    fn each_thread_holds_one_large_yield_at_most() {
+        use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+        let (mut jobs, held, most) = (0..200, AtomicUsize::new(0), AtomicUsize::new(0));
+        let work = |_, give: &dyn Fn(usize, ()) -> bool| {
+            for _ in 0..5 {
+                most.fetch_max(held.fetch_add(1, SeqCst) + 1, SeqCst);
+                give(MOST_QUEUED_BYTES + 1, ());
+            }
+            Ok(())
+        };
+        let take = |()| {
+            held.fetch_sub(1, SeqCst);
+            Ok(())
+        };
+        let crew = Crew { name: "test", threads: 3, jobs_ahead: 8, yields_ahead: 8 };
+        crew.run(|| Ok(jobs.next()), |jobs| jobs.work(work), take).unwrap();
+        assert!(most.into_inner() <= 3);
     }
 
     #[test]

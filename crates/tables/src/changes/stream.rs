@@ -139,6 +139,10 @@ impl Part {
         Ok(Some(part).filter(|part| !part.heads.is_empty()))
     }
 
+    pub fn bytes(&self) -> usize {
+        self.heads.len() + self.effects.len()
+    }
+
     pub(super) fn reader(&self) -> PartReader<'_> {
         let effects = EffectReader::new(&self.effects);
         PartReader { context: Context::default(), heads: &self.heads, effects, left: 0 }

@@ -4,8 +4,10 @@
 
 **How it shows.** A node fetched 60 MB from a lone founder over 2 Mbit/s. A second joiner, beside the founder, got no byte for over five minutes.
 
-**Cause.** A donor has one image at a time, and keeps it while any client fetches it. A joiner may not take an image from before its admission.
+**Cause.** A donor had one image at a time, and kept it while any client fetched it. A joiner may not take an image from before its admission.
 
-**This is open.** No fix has been tried. A second image would need room on the donor's disk.
+**Fix.** A donor measures its clients. If they use under a quarter of its budget, and have over 10 s to go, it sets their image aside and makes another. The second joiner is ready in 4 s.
 
-**Test.** `known_issue_a_slow_joiner_keeps_the_next_from_a_lone_donor`.
+Each image keeps the pages that have changed since it was made, so a donor sets four aside at most. A lone donor with five slow joiners, each on its own image, still keeps a sixth waiting.
+
+**Test.** `slow_joiners_keep_no_other_from_a_lone_donor`.

@@ -162,6 +162,9 @@ impl Place {
                 let bytes = postcard::experimental::serialized_size(&message).unwrap_or_default();
                 self.carry(node, to, message, bytes + WRAPPING, world);
             }
+            Output::SendProbe { to, route, .. } => {
+                self.carry_out(node, Output::Send(to, Message::Probe(route)), world)
+            }
             Output::SendChunk { to, image, index, route } => {
                 let bytes = world.history.image(image).packed();
                 let chunk = Message::Chunk { image, index, data: ZEROS[..bytes].into(), route };

@@ -13,6 +13,8 @@ pub struct Download {
     pub chunks: u64,
     pub total_bytes: u64,
     pub have: u64,
+    /// The compressed size of those.
+    pub bytes: u64,
     /// The host has the chunks up to here already.
     pub kept: u64,
     pub began: Micros,
@@ -33,6 +35,7 @@ impl Download {
             chunks: offer.chunks(),
             total_bytes: offer.total_bytes,
             have: 0,
+            bytes: 0,
             kept,
             began: now,
             bad_chunks: 0,

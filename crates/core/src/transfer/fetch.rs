@@ -1,12 +1,19 @@
 //! Finding a source for an image, and fetching its chunks in order.
 
 mod candidates;
+mod judge;
+mod silence;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use self::judge::Judge;
+pub use self::judge::LONG;
+use self::silence::Silence;
+pub use self::silence::awaited_for;
 use super::download::Download;
 use super::{
     Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs, Presence, Site,
+    Stock,
 };
 use crate::fleet_state::Base;
 use crate::ids::{Address, MILLI, MemberId, Micros, SECOND};
@@ -25,15 +32,13 @@ const JOINER_PATIENCE: Micros = 10 * SECOND;
 const FAR_CIRCLE: Micros = 4 * SECOND;
 /// The source hears from its client at least this often.
 const REPEAT_FETCH: Micros = SECOND;
-/// A source is given up after this long without a word, or the longer time without a chunk.
-const SOURCE_SILENCE: Micros = 3 * SECOND;
+/// A source that answers is given up after this long without a chunk, and all the time that a new
+/// start would waste.
 const SOURCE_STALL: Micros = 20 * SECOND;
-/// The longer time, while the source says that chunks are on their way: one chunk at 3.5 kbit/s.
+/// The same, while the source says that chunks are on their way: one chunk at 3.5 kbit/s.
 const LINK_STALL: Micros = 600 * SECOND;
-/// Another donor means starting again, so both limits grow with the time that would be lost: the
-/// second by all of it, and the first by this part, up to a minute.
-const SILENCE_SHARE: u64 = 8;
-const MOST_SILENCE: Micros = 60 * SECOND;
+/// How many witnesses are called at once.
+const CALLED: usize = 3;
 /// An image whose chunk fails its check this often in a row is damaged at its source.
 const MAX_BAD_CHUNKS: u32 = 3;
 
@@ -72,10 +77,16 @@ pub struct Partial {
 /// The node that is being asked or fetched from.
 struct Contact {
     to: Candidate,
-    heard_at: Micros,
+    silence: Silence,
     /// When it was first asked, or last gave a chunk.
     gained_at: Micros,
     repeat_at: Micros,
+}
+
+impl Contact {
+    fn new(now: Micros, to: Candidate) -> Self {
+        Self { to, silence: Silence::since(now), gained_at: now, repeat_at: now }
+    }
 }
 
 enum Stage {
@@ -109,6 +120,17 @@ pub struct Fetch {
     tried: BTreeSet<Candidate>,
     /// Those who pointed elsewhere, the latest last. They hold the image too.
     referrers: Vec<Candidate>,
+    /// Those who could take the source's place, and whether each has its image.
+    rivals: Vec<(Candidate, bool)>,
+    judge: Judge,
+    /// See [`silence`]. The last that answered is first, and the others take turns.
+    witnesses: Vec<Address>,
+    /// The last rival that won its trial.
+    winner: Option<Address>,
+    /// The source that it has turned away from. It is told once another has taken its place.
+    former: Option<(Address, ImageId)>,
+    /// When the host was given the chunk that it is storing.
+    storing_since: Micros,
     /// Neighbours for detours.
     helpers: Vec<Address>,
     /// It leaves one slow donor at most, since all of them may be slow.
@@ -146,6 +168,12 @@ impl Fetch {
             candidates: VecDeque::new(),
             tried: BTreeSet::new(),
             referrers: Vec::new(),
+            rivals: Vec::new(),
+            judge: Judge::default(),
+            witnesses: Vec::new(),
+            winner: None,
+            former: None,
+            storing_since: 0,
             has_left_slow: false,
             stall: SOURCE_STALL,
             stage: Stage::Canvassing { until: now + QUORUM_ROUND, answers: BTreeMap::new(), asked },
@@ -167,6 +195,11 @@ impl Fetch {
 
     pub fn is_downloading(&self, image: ImageId) -> bool {
         self.image() == Some(image) && !self.is_installing()
+    }
+
+    /// See [`Judge::stock_for_client`].
+    pub fn stock_for_client(&self) -> Stock {
+        self.judge.stock_for_client()
     }
 
     pub fn is_installing(&self) -> bool {
@@ -222,13 +255,32 @@ impl Fetch {
                 answers.insert(from, *presence);
                 return;
             }
+            (Stage::Downloading(contact), Message::Here(_)) if contact.to.address != from => {
+                let witness = self.witnesses.iter().position(|it| *it == from);
+                if let Some(at) = witness.filter(|_| contact.silence.is_quiet(now)) {
+                    self.witnesses.swap(0, at);
+                    contact.silence.on_witness(now);
+                }
+                return;
+            }
+            (Stage::Downloading(contact), Message::Filler(_)) => {
+                let slow = contact.to;
+                if let Some(rival) = self.judge.on_filler(now, from, out) {
+                    self.turn_to(now, rival, slow);
+                }
+                return;
+            }
             (Stage::Asking(contact) | Stage::Downloading(contact), _) => contact,
             _ => return,
         };
         if contact.to.address != from {
             return;
         }
-        contact.heard_at = now;
+        // An outage is neither a stall nor a low rate.
+        if let Some((length, recovery)) = contact.silence.end(now) {
+            contact.gained_at = now.min(contact.gained_at + length);
+            self.judge.begin_at(now + recovery);
+        }
         let (to, since, asking) = (contact.to, contact.gained_at, self.is_asking(from));
         match reply {
             Message::No if asking => self.ask_next(now),
@@ -244,11 +296,13 @@ impl Fetch {
             }
             Message::Wait => self.stall = SOURCE_STALL,
             Message::Sending => self.stall = LINK_STALL,
+            Message::Stock(stock) => self.judge.on_stock(stock),
             Message::Slow if !asking => self.leave_slow(now, to, out),
             Message::Elsewhere { near, far } if asking => self.follow(now, to, near, far),
             Message::Chunk { image, index, data, route } if !asking => {
                 if let Some(download) = self.download.as_mut().filter(|it| it.image == image) {
                     download.got.push(route.serial);
+                    self.judge.on_chunk(data.len());
                     download.on_chunk(index, data);
                     self.go_on(now, out);
                 }
@@ -262,10 +316,19 @@ impl Fetch {
     }
 
     /// Starts to fetch from the node that was being asked. Says whether the image is a new one.
-    pub fn accept(&mut self, now: Micros, offer: &Manifest, out: &mut Outputs) -> bool {
+    pub fn accept(
+        &mut self,
+        now: Micros,
+        offer: &Manifest,
+        rng: &mut fastrand::Rng,
+        out: &mut Outputs,
+    ) -> bool {
         let Stage::Asking(Contact { to, .. }) = self.stage else { return false };
-        self.stage =
-            Stage::Downloading(Contact { to, heard_at: now, gained_at: now, repeat_at: now });
+        self.stage = Stage::Downloading(Contact::new(now, to));
+        let former = self.former.take().filter(|(former, _)| *former != to.address);
+        out.extend(former.map(|(former, image)| Output::Send(former, Message::Leave(image))));
+        self.list_rivals(to, offer, rng);
+        self.judge.on_new_source(now);
         let is_new = self.image() != Some(offer.id);
         if is_new {
             // With all of them the source would take this node for finished.
@@ -284,6 +347,7 @@ impl Fetch {
         if let (Stage::Downloading(contact), Some(download)) = (&mut self.stage, &mut self.download)
         {
             contact.repeat_at = now + REPEAT_FETCH;
+            self.storing_since = now;
             let store = download.next_store().filter(|_| download.have < download.chunks);
             out.push_back(
                 store.unwrap_or_else(|| Output::Send(contact.to.address, download.receipt())),
@@ -291,8 +355,10 @@ impl Fetch {
         }
     }
 
-    pub fn on_stored(&mut self, now: Micros, image: ImageId, out: &mut Outputs) {
+    pub fn on_stored(&mut self, now: Micros, image: ImageId, bytes: usize, out: &mut Outputs) {
         let Some(download) = self.download.as_mut().filter(|d| d.image == image) else { return };
+        download.bytes += bytes as u64;
+        self.judge.on_stored(now.saturating_sub(self.storing_since));
         (download.have, download.bad_chunks) = (download.have + 1, 0);
         let is_whole = download.have == download.chunks;
         download.has_gained = download.have > download.kept;
@@ -300,8 +366,16 @@ impl Fetch {
         if is_whole {
             self.stage = Stage::Whole;
         } else if let Stage::Downloading(contact) = &mut self.stage {
-            (contact.heard_at, contact.gained_at) = (now, now);
+            (contact.silence, contact.gained_at) = (Silence::since(now), now);
         }
+    }
+
+    /// Tells the source that no more of `image` is wanted, if that is being fetched.
+    pub fn leave(&self, image: ImageId, out: &mut Outputs) -> bool {
+        let Stage::Downloading(contact) = &self.stage else { return false };
+        let is_fetched = self.image() == Some(image);
+        out.extend(is_fetched.then_some(Output::Send(contact.to.address, Message::Leave(image))));
+        is_fetched
     }
 
     /// Gives the image once, when it is whole.
@@ -345,24 +419,14 @@ impl Fetch {
                 self.ask_next(now);
             }
             Stage::Asking(c)
-                if now >= (c.heard_at + ASK_SILENCE).min(c.gained_at + ASK_PATIENCE) =>
+                if now >= (c.silence.heard_at() + ASK_SILENCE).min(c.gained_at + ASK_PATIENCE) =>
             {
                 if now >= c.gained_at + ASK_PATIENCE {
                     self.stuck = Some(c.to.address);
                 }
                 self.ask_next(now);
             }
-            Stage::Downloading(contact) => {
-                let Contact { to, heard_at, gained_at, repeat_at } = *contact;
-                let spent = self.download.as_ref().map_or(0, |it| gained_at - it.began);
-                let silence = MOST_SILENCE.min(SOURCE_SILENCE + spent / SILENCE_SHARE);
-                if now >= (heard_at + silence).min(gained_at + self.stall + spent) {
-                    self.lose_source(to);
-                    self.ask_next(now);
-                } else if now >= repeat_at {
-                    self.go_on(now, out);
-                }
-            }
+            Stage::Downloading(_) => self.watch_source(now, out),
             _ => {}
         }
         if let Stage::Asking(contact) = &mut self.stage
@@ -381,10 +445,36 @@ impl Fetch {
         !matches!(self.stage, Stage::Exhausted)
     }
 
+    fn watch_source(&mut self, now: Micros, out: &mut Outputs) {
+        let (Stage::Downloading(contact), Some(download)) = (&mut self.stage, &self.download)
+        else {
+            return;
+        };
+        let Contact { to, silence, gained_at, repeat_at } = *contact;
+        let spent = gained_at - download.began;
+        if silence.is_gone(now, spent) || silence.heard_at() >= gained_at + self.stall + spent {
+            self.lose_source(to);
+            return self.ask_next(now);
+        }
+        if contact.silence.take_call(now) {
+            let called = self.witnesses.iter().take(CALLED);
+            out.extend(called.map(|witness| Output::Send(*witness, Message::Who)));
+            if let Some(others) = self.witnesses.get_mut(1..).filter(|it| it.len() >= CALLED) {
+                others.rotate_left(CALLED - 1);
+            }
+        } else if !silence.is_quiet(now) {
+            self.judge.tick(now, download, &self.rivals, out);
+        }
+        if now >= repeat_at {
+            self.go_on(now, out);
+        }
+    }
+
     pub fn deadline(&self) -> Option<Micros> {
         match &self.stage {
             Stage::Canvassing { until, .. } => Some(*until),
-            Stage::Asking(contact) | Stage::Downloading(contact) => Some(contact.repeat_at),
+            Stage::Asking(contact) => Some(contact.repeat_at),
+            Stage::Downloading(contact) => Some(contact.repeat_at.min(contact.silence.call_at())),
             Stage::Whole | Stage::Installing => None,
             Stage::Exhausted => Some(0),
         }

@@ -10,6 +10,9 @@ use crate::lane::Lane;
 /// An image is cut into chunks of this many bytes, each compressed alone.
 pub const CHUNK_BYTES: usize = 256 << 10;
 
+/// The size of a [`Message::Filler`].
+pub const FILLER_BYTES: usize = 8 << 10;
+
 /// A random name for one image of one node at one moment.
 pub type ImageId = u64;
 
@@ -191,6 +194,15 @@ pub struct Route {
     pub ahead: Vec<Address>,
 }
 
+/// What a client needs to know to judge its source.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stock {
+    /// The image has at least this many.
+    pub chunks: u64,
+    /// The client has had all that the source has, so it may try other sources only this many times.
+    pub turns: Option<u32>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// To the nodes of one's own region.
@@ -236,15 +248,23 @@ pub enum Message {
     WillSend(TxnId, bool),
     /// In place of `Who`, from a node that has no use for this image.
     WhoElse(ImageId),
-    /// Only to an [`Ask::joiner`]: the sender has yet to hear of its admission, or to finish with an
-    /// image from before that.
+    /// Only to an [`Ask::joiner`]: the sender has yet to hear of its admission, or is about to have
+    /// an image.
     NotYet,
+    /// From a source, each second. It is sent from format 7 on, and the next two only follow it.
+    Stock(Stock),
+    /// Asks for so many fillers, to measure the path. A node that is busy ignores it.
+    Sample {
+        fillers: u64,
+        far: bool,
+    },
+    Filler(Bytes),
 }
 
 impl Message {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Offer(_) | Self::Chunk { .. } | Self::Probe(_) => Lane::Bulk,
+            Self::Offer(_) | Self::Chunk { .. } | Self::Probe(_) | Self::Filler(_) => Lane::Bulk,
             _ => Lane::Live,
         }
     }

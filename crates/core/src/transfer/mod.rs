@@ -5,9 +5,12 @@
 //! sends later askers to that node, so a region's nodes form a chain behind one WAN copy, and all
 //! finish at about the same time. That copy crosses on several nodes' links at once: see `stream`.
 //!
+//! A node leaves a source only for one that has proved better: see `fetch::judge` and `fetch::silence`.
+//! And a donor whose clients are slow makes another image for those whom theirs does not suit.
+//!
 //! A *joiner* must get no value that was deleted before it came. It would replay such a delete on an
 //! older image, and find the value in a log. So it takes only an image that has its own admission,
-//! and none of the log. Those admitted before an image was begun share it, and the rest wait for the next.
+//! and none of the log. Those admitted before an image was begun share it, and the rest go to another donor.
 //!
 //! The host gives a [`Transfer`] each message and each result of its own work, calls
 //! [`Transfer::tick`] when [`Transfer::deadline`] comes, and after each call carries out every
@@ -17,8 +20,10 @@ mod accusation;
 mod download;
 mod fetch;
 mod gathering;
+mod giving;
 mod kept_side;
 mod message;
+mod meter;
 mod pacer;
 mod places;
 mod source;
@@ -35,7 +40,9 @@ use self::fetch::{Fetch, REPEAT_ASK};
 pub use self::fetch::{Partial, Progress};
 use self::gathering::Gathering;
 use self::kept_side::{KeptSide, STAND_INS};
-pub use self::message::{Ask, CHUNK_BYTES, ImageId, Manifest, Message, Presence, Route};
+pub use self::message::{
+    Ask, CHUNK_BYTES, FILLER_BYTES, ImageId, Manifest, Message, Presence, Route, Stock,
+};
 use self::pacer::Pacer;
 use self::source::Source;
 use crate::fleet_state::{Base, FleetState, Install};
@@ -86,6 +93,12 @@ pub enum Output {
         to: Address,
         image: ImageId,
         index: u64,
+        route: Route,
+    },
+    /// Send a [`Message::Probe`], which must not overtake the image's chunks.
+    SendProbe {
+        to: Address,
+        image: ImageId,
         route: Route,
     },
     /// Make an image of this node. Call [`Transfer::on_made`], then [`Transfer::on_stored`] for
@@ -141,6 +154,10 @@ pub struct Transfer {
     is_suspect: bool,
     /// This node's image of itself.
     own: Option<Source>,
+    /// Its older ones, which take no new clients, and are kept for slow or silent ones.
+    outdated: Vec<Source>,
+    /// Who may have samples, and until when.
+    sampler: Option<(Address, Micros)>,
     /// Another node's image.
     fetched: Option<Source>,
     /// The one before that, which slower nodes are still fetching from here.
@@ -148,6 +165,8 @@ pub struct Transfer {
     fetch: Option<Fetch>,
     /// Members who were told to wait until this node has an offer, and when they last asked.
     waiting: BTreeMap<Address, (Ask, Micros)>,
+    /// When to look again whether the image is still needed.
+    review_at: Micros,
     /// For the next fetch.
     partial: Option<Partial>,
     /// The last image that was installed or found useless.
@@ -157,6 +176,8 @@ pub struct Transfer {
     awaited: BTreeMap<TxnId, (Micros, u64)>,
     /// An image of changes was begun and never installed, so the next search is for pages.
     changes_failed: bool,
+    /// Its last search was a joiner's. Later joiners cannot use that image, but can use one of this node.
+    has_joined: bool,
     /// A donor that the last search waited for in vain.
     stuck: Option<Address>,
     accusation: Option<Accusation>,
@@ -177,14 +198,18 @@ impl Transfer {
             load: 0,
             is_suspect: false,
             own: None,
+            outdated: Vec::new(),
+            sampler: None,
             fetched: None,
             earlier: None,
             fetch: None,
             waiting: BTreeMap::new(),
+            review_at: 0,
             partial: None,
             avoid: None,
             awaited: BTreeMap::new(),
             changes_failed: false,
+            has_joined: false,
             stuck: None,
             accusation: None,
             kept_side: KeptSide::default(),
@@ -204,7 +229,10 @@ impl Transfer {
     /// Call it with `true` while the node refuses a table. Those who are fetching its image go elsewhere.
     pub fn set_suspect(&mut self, is_suspect: bool) {
         self.is_suspect = is_suspect;
-        self.own.take_if(|_| is_suspect).into_iter().for_each(|own| own.give_up(&mut self.out));
+        if is_suspect {
+            let own = self.own.take().into_iter().chain(self.outdated.drain(..));
+            own.for_each(|own| own.give_up(&mut self.out));
+        }
     }
 
     /// What a replaced node has shown may vanish, so it must have stopped answering first.
@@ -240,6 +268,7 @@ impl Transfer {
         held: &FleetState,
     ) {
         self.neighbours.clone_from(&site.neighbours);
+        self.has_joined = site.is_joining;
         self.kept_side.set_order(site.gives_way_to);
         let is_new = |it: &Address| *it != site.address && !donors.contains(it);
         let stand_ins = self.kept_side.addresses().filter(is_new);
@@ -278,15 +307,8 @@ impl Transfer {
                 let answer = self.on_ask(now, from, ask, held);
                 self.out.push_back(Output::Send(from, answer));
             }
-            Message::Fetch { image, have, got } => {
-                let source = self.source(image);
-                let answer =
-                    source.map_or(Some(Message::No), |s| s.on_fetch(now, from, have, &got));
-                let is_slow =
-                    self.own.as_ref().is_some_and(|it| it.id == image && it.packs_slowly(now));
-                let answers = answer.into_iter().chain(is_slow.then_some(Message::Slow));
-                self.out.extend(answers.map(|answer| Output::Send(from, answer)));
-            }
+            Message::Fetch { image, have, got } => self.on_fetch(now, from, image, have, &got),
+            Message::Sample { fillers, far } => self.on_sample(now, from, fillers, far, held),
             Message::Helpers(image, theirs) => {
                 self.source(image).into_iter().for_each(|s| s.add_detours(from, &theirs));
             }
@@ -305,9 +327,30 @@ impl Transfer {
                 if let Some(fetch) = &mut self.fetch {
                     fetch.on_reply(now, from, reply, &mut self.out);
                 }
+                self.drop_needless(now, held);
             }
         }
         self.tick(now);
+    }
+
+    /// Ends a download once pulls have brought all that the image has. Seals wait for as long as it lasts.
+    fn drop_needless(&mut self, now: Micros, held: &FleetState) {
+        if now < self.review_at {
+            return;
+        }
+        self.review_at = now + SECOND;
+        let Some(offer) = self.fetched.as_ref().and_then(Source::manifest) else { return };
+        let is_needless = |fetch: &mut Fetch| {
+            !fetch.expelled
+                && self.state != State::Expelled
+                && !offer.fleet_state.is_ahead_anywhere(held)
+                && fetch.leave(offer.id, &mut self.out)
+        };
+        if self.fetch.take_if(is_needless).is_some() {
+            (self.avoid, self.changes_failed) = (Some(offer.id), false);
+            self.fetched.take().into_iter().for_each(|source| source.give_up(&mut self.out));
+            self.out.push_back(Output::Failed);
+        }
     }
 
     fn on_who(&mut self, from: Address, avoid: Option<ImageId>) {
@@ -322,109 +365,32 @@ impl Transfer {
     }
 
     fn presence(&self) -> Presence {
+        let is_ready = self.state == State::Ready && !self.is_suspect;
         match (&self.fetch, &self.fetched) {
             (Some(fetch), _) => fetch.presence(),
-            (None, Some(_)) => Presence::Fetching,
-            (None, None) if self.state == State::Ready && !self.is_suspect => {
-                Presence::Ready(self.load)
+            (None, Some(source)) if !is_ready || !self.has_joined || source.is_busy() => {
+                Presence::Fetching
             }
-            (None, None) => Presence::Nothing,
+            (None, _) if is_ready => Presence::Ready(self.load),
+            (None, _) => Presence::Nothing,
         }
     }
 
     fn source(&mut self, image: ImageId) -> Option<&mut Source> {
         let sources = [&mut self.own, &mut self.fetched, &mut self.earlier];
-        sources.into_iter().flatten().find(|source| source.id == image)
+        sources.into_iter().flatten().chain(&mut self.outdated).find(|source| source.id == image)
     }
 
-    /// Nodes of this one's region, in random order. A probe shows which of them are there.
-    fn helpers(&mut self, held: &FleetState) -> Vec<Address> {
-        let mut helpers = match held.members().find(|(id, _)| *id == self.me) {
-            Some((_, mine)) => {
-                let near = held
-                    .members()
-                    .filter(|(_, it)| it.member_info.region == mine.member_info.region);
-                near.map(|(_, it)| it.member_info.address)
-                    .filter(|it| *it != mine.member_info.address)
-                    .collect()
-            }
-            None => self.neighbours.clone(),
-        };
-        self.rng.shuffle(&mut helpers);
-        helpers
+    fn sources(&self) -> impl Iterator<Item = &Source> {
+        [&self.own, &self.fetched, &self.earlier].into_iter().flatten().chain(&self.outdated)
     }
 
-    fn on_ask(&mut self, now: Micros, from: Address, ask: Ask, held: &FleetState) -> Message {
-        self.waiting.remove(&from);
-        let helpers = if ask.far { self.helpers(held) } else { Vec::new() };
-        if let Some((image, have)) = ask.resume {
-            let is_own = self.own.as_ref().is_some_and(|own| own.id == image);
-            match self.source(image) {
-                Some(source) if is_own || source.stored() > have => {
-                    return source.admit(now, from, Ask { insist: true, ..ask }, &helpers);
-                }
-                // It has no more than the asker, and may be fed by it.
-                Some(_) if ask.relay => return Message::No,
-                _ => {}
-            }
-        }
-        if ask.relay {
-            let pending = matches!(self.presence(), Presence::Looking | Presence::Asking);
-            let is_joiner = self.fetch.as_ref().is_some_and(|it| it.joiner.is_some());
-            let circular =
-                self.fetch.as_ref().is_some_and(|it| it.may_wait_for(now, from, ask.far));
-            return match &mut self.fetched {
-                _ if circular => Message::No,
-                // A joiner gets nothing before its admission, which may need the asker's vote.
-                _ if pending && is_joiner && ask.joiner.is_none() => Message::No,
-                _ if pending => {
-                    self.waiting.retain(|_, (_, at)| now < *at + 2 * REPEAT_ASK);
-                    self.waiting.extend(ask.held.is_some().then_some((from, (ask, now))));
-                    Message::Wait
-                }
-                Some(source) if source.suits(now, from, &ask) => {
-                    source.admit(now, from, ask, &helpers)
-                }
-                _ => Message::No,
-            };
-        }
-        // Whoever offers transactions in its summaries gives an image too, or peers could need what
-        // its log has lost: a starting member, a copied disk, or a node that retired itself.
-        let expelled = self.state == State::Expelled && !held.is_retired(self.me);
-        if expelled || self.is_suspect || held.is_empty() || held.is_closed_out() {
-            return Message::No;
-        }
-        if let Some(joiner) = ask.joiner
-            && (!held.has_admitted(joiner)
-                || self.own.as_ref().is_some_and(|own| own.holds_up(now, from, &ask)))
-        {
-            return Message::NotYet;
-        }
-        let unfit = |own: &mut Source| !own.suits(now, from, &ask) && own.feeds_none_but(from);
-        self.out.extend(self.own.take_if(unfit).map(|own| Output::Drop(own.id)));
-        let is_new = self.own.is_none();
-        if is_new && ask.joiner.is_some() && !self.gathering.is_over(now, held.last_admission()) {
-            return Message::NotYet;
-        }
-        let own = self.own.get_or_insert_with(|| {
-            let id = self.rng.u64(..);
-            let base = ask.held.as_ref().and_then(|asker| held.base_for(asker));
-            let detours = ask.far.then(|| helpers.len().min(ask.helpers.len()));
-            let is_far_behind = ask.held.as_ref().is_some_and(|asker| held.is_far_ahead_of(asker));
-            let or_pages = is_far_behind.then(|| self.pacer.rate(detours));
-            let changes = |base| Output::MakeChanges { image: id, base, or_pages };
-            let pages = Output::Make { image: id, with_log: ask.joiner.is_none() };
-            self.out.push_back(base.clone().map_or(pages, changes));
-            Source::new(now, id, base)
-        });
-        if is_new || own.suits(now, from, &ask) || own.feeds(from) {
-            own.admit(now, from, ask, &helpers)
-        } else {
-            Message::No
-        }
+    fn is_own(&self, image: ImageId) -> bool {
+        self.own.iter().chain(&self.outdated).any(|own| own.id == image)
     }
 
     fn on_offer(&mut self, now: Micros, from: Address, offer: Box<Manifest>, held: &FleetState) {
+        let is_own = self.is_own(offer.id);
         let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.is_asking(from)) else { return };
         // The node may have stepped down since the fetch began.
         let may_be_kept = self.kept_side.on_offer(&offer) && offer.fleet_state.is_retired(self.me);
@@ -445,7 +411,7 @@ impl Transfer {
             _ if offer.db_bytes == 0 || offer.db_bytes > offer.total_bytes => false,
             _ if fetch.joiner.is_some_and(|me| !offer.suits_joiner(me)) => false,
             // A relay may offer an expelled node the image that it made itself.
-            _ if self.own.as_ref().is_some_and(|own| own.id == offer.id) => false,
+            _ if is_own => false,
             // It would join the side that it has been ordered to leave, as a new member.
             _ if expelled && fetch.site.gives_way_to.is_some() && !is_ordered_side => false,
             Install::Refuse(_) => false,
@@ -505,7 +471,7 @@ impl Transfer {
             }
             return fetch.decline(now, offer.id, &mut self.out);
         }
-        if fetch.accept(now, &offer, &mut self.out) {
+        if fetch.accept(now, &offer, &mut self.rng, &mut self.out) {
             self.changes_failed = offer.base.is_some();
             let mut source = Source::new(now, offer.id, offer.base.clone());
             source.describe(now, *offer.clone(), &mut self.out);
@@ -552,7 +518,7 @@ impl Transfer {
     pub fn on_stored(&mut self, now: Micros, image: ImageId, bytes: usize) {
         self.source(image).into_iter().for_each(|source| source.add_chunk(bytes));
         if let Some(fetch) = &mut self.fetch {
-            fetch.on_stored(now, image, &mut self.out);
+            fetch.on_stored(now, image, bytes, &mut self.out);
         }
         self.offer_install();
         self.tick(now);
@@ -571,6 +537,7 @@ impl Transfer {
         for slot in [&mut self.own, &mut self.fetched, &mut self.earlier] {
             slot.take_if(|source| source.id == image);
         }
+        self.outdated.retain(|source| source.id != image);
         self.out
             .retain(|output| !matches!(output, Output::Store { image: of, .. } if *of == image));
         self.out.push_back(Output::Drop(image));
@@ -609,6 +576,9 @@ impl Transfer {
             source.tick(now, needed == Some(source.id), &mut self.pacer, out);
             out.extend(slot.take_if(|source| source.is_unused(now)).map(|s| Output::Drop(s.id)));
         }
+        self.outdated.iter_mut().for_each(|source| source.tick(now, false, &mut self.pacer, out));
+        let unused = self.outdated.extract_if(.., |source| source.is_unused(now));
+        out.extend(unused.map(|source| Output::Drop(source.id)));
         // The start of an image that will never be finished would only stall those who took it.
         let abandoned =
             self.fetched.take_if(|source| needed != Some(source.id) && !source.is_whole());
@@ -616,8 +586,7 @@ impl Transfer {
     }
 
     pub fn deadline(&self) -> Option<Micros> {
-        let sources = [&self.own, &self.fetched, &self.earlier].into_iter().flatten();
-        sources
+        self.sources()
             .map(|source| source.deadline(&self.pacer))
             .chain(self.fetch.as_ref().and_then(Fetch::deadline))
             .chain(self.pacer.deadline())

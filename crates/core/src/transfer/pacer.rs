@@ -13,7 +13,7 @@ pub struct Pacer {
     budget: Budget,
     free_at: Micros,
     far_free_at: Micros,
-    /// What this node forwards as part of a detour, within its region and to others.
+    /// Fillers, and what this node forwards as part of a detour, within its region and to others.
     waiting: [VecDeque<(Address, Message)>; 2],
     waiting_bytes: u64,
 }
@@ -24,7 +24,10 @@ fn after(now: Micros, free_at: Micros, bytes: u64, rate: u64) -> Micros {
 
 /// Even a probe counts for something, so that no number of them can fill the memory.
 fn size(message: &Message) -> u64 {
-    128 + if let Message::Chunk { data, .. } = message { data.len() as u64 } else { 0 }
+    match message {
+        Message::Chunk { data, .. } | Message::Filler(data) => 128 + data.len() as u64,
+        _ => 128,
+    }
 }
 
 impl Pacer {
@@ -58,16 +61,22 @@ impl Pacer {
 
     /// Queues a chunk or a probe for its next hop, or drops it if too much waits.
     pub fn forward(&mut self, from: Address, mut message: Message) {
-        let bytes = size(&message);
         let Some(route) = message.route_mut().filter(|route| !route.ahead.is_empty()) else {
             return;
         };
         let (to, far) = (route.ahead.remove(0), route.source.is_none());
         route.source.get_or_insert(from);
-        if self.waiting_bytes + bytes <= MAX_WINDOW {
-            self.waiting_bytes += bytes;
+        self.queue(to, far, message);
+    }
+
+    /// Says whether there was room.
+    pub fn queue(&mut self, to: Address, far: bool, message: Message) -> bool {
+        let has_room = self.waiting_bytes + size(&message) <= MAX_WINDOW;
+        if has_room {
+            self.waiting_bytes += size(&message);
             self.waiting[usize::from(far)].push_back((to, message));
         }
+        has_room
     }
 
     pub fn tick(&mut self, now: Micros, out: &mut Outputs) {

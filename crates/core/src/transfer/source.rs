@@ -1,14 +1,18 @@
 //! The sending side of a snapshot: which nodes are served, and in which order.
 
+use super::fetch::{LONG, awaited_for};
+use super::meter::Meter;
 use super::pacer::Pacer;
 use super::places::Places;
 use super::stream::{Detour, Stream};
-use super::{Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs};
+use super::{Ask, CHUNK_BYTES, ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs, Stock};
 use crate::fleet_state::Base;
 use crate::ids::{Address, MILLI, Micros, SECOND};
 
 /// Even those who insist are turned away past this many.
 const MAX_CLIENTS: usize = 4;
+/// ...or this many, if those dawdle and the asker resumes.
+const MAX_DAWDLERS: usize = 8;
 /// ...or this many abroad, unless they resume. They share a budget, and all whom they feed go at
 /// their pace.
 const MAX_FAR_CLIENTS: usize = 2;
@@ -17,8 +21,6 @@ const MOST_NAMED: usize = 8;
 const CLIENT_SILENCE: Micros = 4 * SECOND;
 /// An image is deleted once nobody has used it for this long.
 const IDLE_LIFE: Micros = 10 * SECOND;
-/// ...or this long after a client fell silent, since it may be starting again.
-const AWAIT_RESTART: Micros = 45 * SECOND;
 /// An older image takes no new clients, since the logs may not reach back to it for long.
 const FRESH: Micros = 60 * SECOND;
 const CHECK: Micros = SECOND;
@@ -44,6 +46,7 @@ struct Client {
     unpaired: Vec<Address>,
     /// Once it has begun to fetch.
     stream: Option<Stream>,
+    meter: Option<Meter>,
 }
 
 impl Client {
@@ -76,6 +79,8 @@ pub struct Source {
     packing: Option<Packing>,
     fresh_until: Micros,
     keep_until: Micros,
+    /// The same for the sake of silent clients, which may be starting again or cut off.
+    awaits_until: Micros,
     ticked_at: Micros,
     clients: Vec<Client>,
     finished: Vec<Client>,
@@ -95,6 +100,7 @@ impl Source {
             packing: None,
             fresh_until: now + FRESH,
             keep_until: now + IDLE_LIFE,
+            awaits_until: 0,
             ticked_at: now,
             clients: Vec::new(),
             finished: Vec::new(),
@@ -140,10 +146,47 @@ impl Source {
                 .is_none_or(|id| self.manifest.as_ref().is_some_and(|it| it.suits_joiner(id)))
     }
 
-    /// Whether a joiner should wait for this image of pages to be made, or to make way for the next.
-    pub fn holds_up(&self, now: Micros, from: Address, ask: &Ask) -> bool {
-        let is_in_use = self.base.is_none() && !self.feeds_none_but(from);
-        is_in_use && !self.suits(now, from, ask) && !self.feeds(from)
+    /// Whether it is an image of pages, and too early to tell whether it suits this joiner.
+    pub fn is_in_the_making_for_others(&self, joiner: Address) -> bool {
+        self.base.is_none() && self.manifest.is_none() && !self.feeds(joiner)
+    }
+
+    /// Whether its clients' own links keep them from using even a quarter of the budget, and will for long.
+    pub fn dawdles(&self, now: Micros, pacer: &Pacer) -> bool {
+        let measure = |client: &Client| {
+            let rate = client.meter.as_ref().filter(|it| !it.is_starved(now))?.rate?;
+            let left = self.known_chunks().saturating_sub(client.stream.as_ref()?.have() as u64);
+            let bytes = left.saturating_mul(self.offsets.last()?.checked_div(self.stored())?);
+            Some((rate, bytes > rate * (LONG / SECOND)))
+        };
+        let all: Option<Vec<_>> = self.clients.iter().map(measure).collect();
+        all.is_some_and(|all| {
+            all.iter().any(|it| it.1)
+                && 4 * all.iter().map(|it| it.0).sum::<u64>() < pacer.rate(None)
+        })
+    }
+
+    /// Whether it keeps the image for a client, other than `peer`, that has fallen silent.
+    pub fn awaits_other_than(&self, peer: Address) -> bool {
+        self.silent.iter().any(|client| client.address != peer)
+    }
+
+    pub fn manifest(&self) -> Option<&Manifest> {
+        self.manifest.as_deref()
+    }
+
+    /// The size of an image of changes is not known until its end.
+    fn known_chunks(&self) -> u64 {
+        self.manifest().filter(|it| it.base.is_none()).map_or(self.stored(), Manifest::chunks)
+    }
+
+    /// A report for a client, if one is due. `upstream` is for one that has had all there is.
+    pub fn take_stock(&mut self, now: Micros, client: Address, upstream: Stock) -> Option<Stock> {
+        self.manifest().filter(|it| it.fleet_state.has_format_7())?;
+        let chunks = self.known_chunks().max(upstream.chunks);
+        let meter = self.clients.iter_mut().find(|it| it.address == client)?.meter.as_mut()?;
+        let turns = upstream.turns.filter(|_| meter.is_starved(now));
+        meter.take_report(now).then_some(Stock { chunks, turns })
     }
 
     /// Takes no new clients from now on.
@@ -161,7 +204,14 @@ impl Source {
     }
 
     /// `helpers` are neighbours of this node, for detours.
-    pub fn admit(&mut self, now: Micros, from: Address, ask: Ask, helpers: &[Address]) -> Message {
+    pub fn admit(
+        &mut self,
+        now: Micros,
+        from: Address,
+        ask: Ask,
+        helpers: &[Address],
+        pacer: &Pacer,
+    ) -> Message {
         if let Some(client) = self.clients.iter_mut().find(|client| client.address == from) {
             if client.stream.take().is_some() {
                 (client.offers, client.offer_at) = (0, now);
@@ -184,7 +234,9 @@ impl Source {
         // Pages come as fast as the link allows, so another donor's link is better than half of this one.
         let busy = !near.is_empty() || abroad > 0 && self.base.is_none();
         let full = abroad >= MAX_FAR_CLIENTS && ask.resume.is_none();
-        if self.clients.len() >= MAX_CLIENTS || full || (busy && !ask.insist) {
+        let has_spare = ask.resume.is_some() && self.dawdles(now, pacer);
+        let most = if has_spare { MAX_DAWDLERS } else { MAX_CLIENTS };
+        if self.clients.len() >= most || full || (busy && !ask.insist) {
             let place = has_places.then(|| self.places.assign(from, &ask.region, &ask.helpers));
             // This node's neighbours are the likeliest to have a free link.
             far.sort_by_key(|client| client.far);
@@ -213,6 +265,7 @@ impl Source {
             detours,
             unpaired,
             stream: None,
+            meter: None,
         };
         let answer = client.offer(now, &self.manifest);
         self.clients.push(client);
@@ -249,11 +302,15 @@ impl Source {
             self.finished.insert(0, self.clients.remove(at));
             return None;
         }
+        let is_whole = self.is_whole();
         let (have, client) = (have.min(self.stored()) as usize, &mut self.clients[at]);
-        let Client { far, detours, stream, heard_at, .. } = client;
+        let Client { far, detours, stream, heard_at, meter, .. } = client;
         *heard_at = now;
         let stream = stream.get_or_insert_with(|| Stream::new(now, from, *far, detours, have));
         let gained = stream.on_fetch(now, have, got, &self.offsets);
+        let is_starved = !is_whole && stream.is_starved(&self.offsets);
+        let meter = meter.get_or_insert_with(|| Meter::new(now, self.offsets[have]));
+        meter.on_receipt(now, self.offsets[have], is_starved);
         let packing = self.packing.get_or_insert(Packing { since: now, receipts: 0, starved: 0 });
         packing.receipts += 1;
         packing.starved += u64::from(stream.is_starved(&self.offsets));
@@ -284,6 +341,7 @@ impl Source {
 
     pub fn leave(&mut self, peer: Address) {
         self.clients.retain(|client| client.address != peer);
+        self.silent.retain(|client| client.address != peer);
     }
 
     /// `needed` says that this node itself still uses the image.
@@ -291,10 +349,13 @@ impl Source {
         self.ticked_at = now;
         let silent = |client: &mut Client| now >= client.heard_at + CLIENT_SILENCE;
         for client in self.clients.extract_if(.., silent) {
+            let spent =
+                client.meter.as_ref().map_or(0, |it| client.heard_at.saturating_sub(it.began));
+            self.awaits_until = self.awaits_until.max(now + awaited_for(spent));
             self.silent.insert(0, client);
-            self.silent.truncate(MAX_CLIENTS);
-            self.keep_until = now + AWAIT_RESTART;
+            self.silent.truncate(MAX_DAWDLERS);
         }
+        self.silent.retain(|_| now < self.awaits_until);
         if needed || self.is_busy() {
             self.keep_until = self.keep_until.max(now + IDLE_LIFE);
         }
@@ -309,7 +370,7 @@ impl Source {
         }
         for stream in self.clients.iter_mut().filter_map(|client| client.stream.as_mut()) {
             while let Some((to, route)) = stream.next_probe(now, &self.offsets) {
-                out.push_back(Output::Send(to, Message::Probe(route)));
+                out.push_back(Output::SendProbe { to, image: self.id, route });
             }
         }
     }
@@ -319,7 +380,7 @@ impl Source {
     }
 
     pub fn is_unused(&self, now: Micros) -> bool {
-        now >= self.keep_until
+        now >= self.keep_until && self.silent.is_empty()
     }
 
     pub fn deadline(&self, pacer: &Pacer) -> Micros {

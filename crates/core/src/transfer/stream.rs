@@ -122,6 +122,11 @@ impl Stream {
         self.paths.push(Path { detour: Some(detour), ..Path::default() });
     }
 
+    /// The first chunk that the client lacks.
+    pub fn have(&self) -> usize {
+        self.have
+    }
+
     pub fn is_sending(&self) -> bool {
         self.paths.iter().any(|path| path.flying_bytes > 0)
     }

@@ -31,6 +31,7 @@ fn good() -> Bytes {
 enum Happening {
     Start,
     Admitted,
+    Ready,
     Message(usize, Message),
     Made(ImageId),
     Packed(ImageId),
@@ -58,7 +59,11 @@ struct Net {
     /// The shares of frames that are lost, and of chunks that are mangled.
     loss: f64,
     mangling: f64,
+    /// A node whose link is down.
+    cut_off: Option<usize>,
     made: usize,
+    /// The bytes of all fillers.
+    sampled: u64,
     /// What an offer weighs on a narrow link.
     offer_bytes: u64,
     /// The donors that pack a chunk ten times as slowly.
@@ -67,6 +72,8 @@ struct Net {
     strangers: bool,
     /// Whether they need to be admitted, which happens 50 ms after each has started.
     are_joining: bool,
+    /// Whether they give images too, from a second after they have one.
+    joiners_give: bool,
     /// Each chunk that was sent: from whom, to whom and when.
     sent: Vec<(usize, usize, Micros)>,
     /// For some nodes, the bytes a second of their link to other regions, and when it is free.
@@ -111,11 +118,14 @@ impl Net {
             rng: fastrand::Rng::with_seed(seed),
             loss: 0.0,
             mangling: 0.0,
+            cut_off: None,
             made: 0,
+            sampled: 0,
             offer_bytes: 0,
             slow_packers: Vec::new(),
             strangers: false,
             are_joining: false,
+            joiners_give: false,
             sent: Vec::new(),
             narrow: BTreeMap::new(),
             inlets: BTreeMap::new(),
@@ -140,22 +150,24 @@ impl Net {
         let to = usize::from(to.port());
         let is_chunk = matches!(message, Message::Chunk { .. });
         self.sent.extend(is_chunk.then_some((from, to, self.now)));
-        if self.rng.f64() >= self.loss {
-            let far = self.is_far(from, to);
+        let bytes = match &message {
+            Message::Offer(_) => self.offer_bytes,
+            Message::Filler(_) => FILLER_BYTES as u64,
+            _ => u64::from(is_chunk) * CHUNK as u64,
+        };
+        self.sampled += u64::from(matches!(message, Message::Filler(_))) * bytes;
+        if self.rng.f64() >= self.loss && self.cut_off.is_none_or(|it| it != from && it != to) {
+            let (far, is_bulk) = (self.is_far(from, to), message.lane() == crate::lane::Lane::Bulk);
             let mut delay = if far { 130 * MILLI } else { MILLI / 4 };
             if let Some((rate, free_at)) = self.narrow.get_mut(&from)
                 && far
-                && message.lane() == crate::lane::Lane::Bulk
+                && is_bulk
             {
-                let bytes = match message {
-                    Message::Offer(_) => self.offer_bytes,
-                    _ => u64::from(is_chunk) * CHUNK as u64,
-                };
                 *free_at = self.now.max(*free_at) + bytes * SECOND / *rate;
                 delay += *free_at - self.now;
             }
-            if let Some((rate, free_at)) = self.inlets.get_mut(&to).filter(|_| is_chunk) {
-                *free_at = self.now.max(*free_at) + CHUNK as u64 * SECOND / *rate;
+            if let Some((rate, free_at)) = self.inlets.get_mut(&to).filter(|_| is_bulk) {
+                *free_at = self.now.max(*free_at) + bytes * SECOND / *rate;
                 delay += *free_at - self.now;
             }
             self.plan(delay, to, Happening::Message(from, message));
@@ -219,6 +231,10 @@ impl Net {
                 );
             }
             Happening::Admitted => self.admit(at),
+            Happening::Ready => {
+                transfer.set_state(State::Ready);
+                self.nodes[at].held = self.nodes[0].held.clone();
+            }
             Happening::Packed(id) => transfer.on_stored(now, id, CHUNK),
             Happening::Tick => {
                 tick_at.take_if(|at| *at <= now);
@@ -232,6 +248,7 @@ impl Net {
             let (now, node) = (self.now, &mut self.nodes[at]);
             match output {
                 Output::Send(to, message) => self.send(at, to, message),
+                Output::SendProbe { to, route, .. } => self.send(at, to, Message::Probe(route)),
                 Output::SendChunk { to, image, index, route } => {
                     let data = if self.rng.f64() < self.mangling { "bad".into() } else { good() };
                     self.send(at, to, Message::Chunk { image, index, data, route });
@@ -261,6 +278,9 @@ impl Net {
                     assert_eq!((node.stored, node.installed_at), (CHUNKS, None));
                     node.installed_at = Some(now);
                     node.transfer.on_finished(image, false);
+                    if self.joiners_give {
+                        self.plan(SECOND, at, Happening::Ready);
+                    }
                 }
                 Output::Failed => self.plan(SECOND, at, Happening::Start),
                 Output::Drop(_) => {}

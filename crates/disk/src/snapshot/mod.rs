@@ -95,7 +95,7 @@ struct Snapshots<'scope, 'env> {
     context: &'env Context<'env>,
     scope: &'scope Scope<'scope, 'env>,
     transfer: Transfer,
-    /// Takes orders for the chunks of this node's own image.
+    /// Takes orders for the chunks of this node's own images of pages.
     own: HashMap<ImageId, Sender<make::Order>>,
     images: HashMap<ImageId, Arc<Image>>,
     receiving: Option<Receiving>,
@@ -235,12 +235,10 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
     fn carry_out(&mut self, output: Output) {
         match output {
             // A probe that overtook the chunks which wait for their maker would show them as lost.
-            Output::Send(to, Message::Probe(route)) if route.source.is_none() => {
-                match self.own.values().next() {
-                    Some(orders) => drop(orders.send((to, None, route))),
-                    None => self.context.send(to, &Message::Probe(route)),
-                }
-            }
+            Output::SendProbe { to, image, route } => match self.own.get(&image) {
+                Some(orders) => drop(orders.send((to, None, route))),
+                None => self.context.send(to, &Message::Probe(route)),
+            },
             Output::Send(to, message) => self.context.send(to, &message),
             Output::SendChunk { to, image, index, route } => {
                 // A maker that has failed says so itself.

@@ -135,6 +135,7 @@ impl World {
     fn carry_out(&mut self, host: Host, now: Micros, output: Output) {
         match output {
             Output::Send(to, message) => self.carry(host, to, &message),
+            Output::SendProbe { to, route, .. } => self.carry(host, to, &Message::Probe(route)),
             Output::SendChunk { to, image, index, route } => {
                 let damaged = self.rng.u8(..100) == 0;
                 let data = if damaged { Bytes::new() } else { chunk(image, index) };

@@ -1,10 +1,10 @@
 //! Whom a node asks for an image, and in which order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Candidate, Contact, Fetch, Partial, Stage};
 use crate::ids::{Address, Micros};
-use crate::transfer::{ImageId, MAX_DETOURS, Message, Output, Outputs, Presence};
+use crate::transfer::{ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs, Presence};
 
 impl Fetch {
     /// Lists whom to ask: the region first. Of neighbours that all need an image, the one with the
@@ -47,9 +47,7 @@ impl Fetch {
     pub(super) fn ask_next(&mut self, now: Micros) {
         let next =
             std::iter::from_fn(|| self.candidates.pop_front()).find(|c| self.tried.insert(*c));
-        self.stage = next.map_or(Stage::Exhausted, |to| {
-            Stage::Asking(Contact { to, heard_at: now, gained_at: now, repeat_at: now })
-        });
+        self.stage = next.map_or(Stage::Exhausted, |to| Stage::Asking(Contact::new(now, to)));
     }
 
     /// A pointer into the region is followed at once, and so is one abroad by a member. For any other
@@ -63,13 +61,13 @@ impl Fetch {
     ) {
         let relay = |far| move |address| Candidate { address, far, relay: true, insist: false };
         let insisting = Candidate { insist: true, ..by };
-        if by.far && self.held.is_some() {
+        if !by.far || self.winner == Some(by.address) {
+            self.candidates.push_front(insisting);
+        } else if self.held.is_some() {
             far.into_iter().rev().map(relay(true)).for_each(|it| self.candidates.push_front(it));
             self.candidates.push_back(insisting);
-        } else if by.far {
-            self.candidates.extend(far.into_iter().map(relay(true)).chain([insisting]));
         } else {
-            self.candidates.push_front(insisting);
+            self.candidates.extend(far.into_iter().map(relay(true)).chain([insisting]));
         }
         near.into_iter().rev().map(relay(false)).for_each(|next| self.candidates.push_front(next));
         self.referrers.push(insisting);
@@ -78,6 +76,7 @@ impl Fetch {
 
     /// Goes back up the chain for the rest of the image, and then to the donors for any.
     pub(super) fn lose_source(&mut self, lost: Candidate) {
+        self.former = self.image().map(|image| (lost.address, image));
         self.choose(&BTreeMap::new());
         self.candidates.retain(|candidate| candidate.address != lost.address);
         self.referrers.iter().for_each(|referrer| self.candidates.push_front(*referrer));
@@ -86,6 +85,52 @@ impl Fetch {
         if self.download.as_mut().is_some_and(|it| std::mem::take(&mut it.has_gained)) {
             self.tried.clear();
         }
+    }
+
+    /// Those who have the offered image come first. A node with nothing to keep may know only its
+    /// seeds, so it adds some of the offer's members, the nearest first.
+    ///
+    /// Other members are witnesses too, since the next search may find donors among them. But a
+    /// neighbour shows nothing of the link to other regions.
+    pub(super) fn list_rivals(
+        &mut self,
+        source: Candidate,
+        offer: &Manifest,
+        rng: &mut fastrand::Rng,
+    ) {
+        const MEMBERS: usize = 8;
+        let donor = |address, far| Candidate { address, far, relay: false, insist: false };
+        let known = |address| donor(address, !self.site.neighbours.contains(&address));
+        let started = offer.fleet_state.members().filter(|(_, it)| it.started.is_some());
+        let mut members = Vec::from_iter(started.map(|(_, it)| {
+            donor(it.member_info.address, it.member_info.region != self.site.region)
+        }));
+        rng.shuffle(&mut members);
+        let witnesses = members.iter().filter(|it| it.far || !source.far).take(MEMBERS);
+        let witnesses = Vec::from_iter(witnesses.map(|it| it.address));
+        members.sort_by_key(|it| it.far);
+        members.truncate(if self.takes_any && !self.expelled { MEMBERS } else { 0 });
+
+        let owner = offer.fleet_state.member(offer.owner).map(|it| known(it.member_info.address));
+        let holders = self.referrers.iter().rev().copied().chain(owner);
+        let others = self.donors.iter().copied().map(known).chain(members);
+        let all = holders.map(|it| (it, true)).chain(others.map(|it| (it, false)));
+        let mut listed = BTreeSet::from([source.address, self.site.address]);
+        self.rivals = all.filter(|(it, _)| listed.insert(it.address)).collect();
+        let witnesses = witnesses.into_iter().filter(|it| listed.insert(*it));
+        self.witnesses = self.rivals.iter().map(|it| it.0.address).chain(witnesses).collect();
+    }
+
+    /// Asks a rival that has won its trial. If that comes to nothing, the download goes on as it was.
+    pub(super) fn turn_to(&mut self, now: Micros, rival: Candidate, slow: Candidate) {
+        self.former = self.image().map(|image| (slow.address, image));
+        self.winner = Some(rival.address);
+        // The rival may point to the slow source, as the first of its region's chain.
+        self.tried = BTreeSet::from([Candidate { relay: true, insist: false, ..slow }]);
+        let back = Candidate { insist: true, ..slow };
+        self.candidates = [Candidate { insist: false, ..rival }, back].into();
+        self.referrers.retain(|it| it.address != rival.address);
+        self.ask_next(now);
     }
 
     /// Starts again from a donor that is no further away, if one has yet to be asked.

@@ -8,8 +8,8 @@ impl Net {
         let (member, name) = (self.nodes[joiner].transfer.me, joiner.to_string());
         let member_info =
             MemberInfo { name, region: "".into(), address: address(joiner), http: "".into() };
-        for Node { held, .. } in &mut self.nodes[..self.donors] {
-            if !held.has_admitted(member) {
+        for Node { held, .. } in &mut self.nodes {
+            if !held.is_empty() && !held.has_admitted(member) {
                 let join = Control::Join { member, member_info: member_info.clone() };
                 held.apply(&Author::new(OriginId(1)).control(held, self.now + 2, join).unwrap());
             }
@@ -69,4 +69,27 @@ fn a_donor_that_refuses_a_table_drops_its_image_and_makes_no_other() {
     assert_eq!((net.made, net.nodes[1].installed_at), (1, None));
     net.nodes[0].transfer.set_suspect(false);
     net.finish();
+}
+
+/// Joiners start evenly over `spread`, and give images once they have one. Gives when each had its first chunk.
+fn first_chunks(regions: &[usize], donors: usize, spread: Micros) -> Vec<Micros> {
+    let mut net = Net::new(regions, donors, spread, 0);
+    (net.are_joining, net.joiners_give) = (true, true);
+    net.finish();
+    let first = |node| net.sent.iter().find(|(_, to, _)| *to == node).unwrap().2;
+    (donors..regions.len()).map(first).collect()
+}
+
+#[test]
+fn a_joiner_that_is_too_late_for_one_image_does_not_wait_for_its_donor() {
+    let last = first_chunks(&[0; 15], 3, 3 * SECOND).into_iter().max().unwrap();
+    assert!(last < 5 * SECOND, "{last} µs");
+}
+
+#[test]
+fn a_node_that_has_just_joined_gives_the_next_joiner_an_image() {
+    let mut net = Net::new(&[0, 1, 1], 1, 0, 0).with_joiners(&[0, 16]);
+    net.joiners_give = true;
+    net.finish();
+    assert_eq!(net.source_of(2), 1);
 }

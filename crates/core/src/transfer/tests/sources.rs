@@ -4,67 +4,178 @@ use super::*;
 
 /// Bytes a second, at which an image takes 20 minutes.
 const THIN: u64 = 250_000;
+const IMAGE: u64 = CHUNKS * CHUNK as u64;
 
 /// Three donors and an empty node, each in its own region.
 fn three_donors() -> Net {
     Net::new(&[0, 1, 2, 3], 3, 0, 1)
 }
 
-#[test]
-fn known_issue_a_node_stays_with_a_donor_whose_link_is_thin_or_becomes_so() {
-    let mut sound = three_donors();
-    assert!(sound.finish() < 30 * SECOND);
-    let donor = sound.source_of(3);
-    for narrowed_at in [0, 3 * SECOND] {
-        let mut net = three_donors();
-        net.run_until(narrowed_at);
-        net.narrow.insert(donor, (THIN, 0));
-        net.run_until(300 * SECOND);
-        assert_eq!((net.nodes[3].installed_at, net.source_of(3), net.made), (None, donor, 1));
+impl Net {
+    fn has_by(&mut self, node: usize, seconds: u64) -> bool {
+        self.run_until(seconds * SECOND);
+        self.nodes[node].installed_at.is_some()
+    }
+
+    /// Joiners, which start at these seconds.
+    pub(super) fn with_joiners(mut self, starts: &[u64]) -> Self {
+        self.are_joining = true;
+        self.agenda.clear();
+        for (node, start) in (self.donors..).zip(starts) {
+            self.plan(start * SECOND, node, Happening::Start);
+        }
+        self
     }
 }
 
 #[test]
-fn known_issue_each_short_outage_throws_away_what_a_node_has_fetched() {
-    let after_outages_of = |outage| {
+fn a_node_leaves_a_donor_whose_link_is_thin_or_becomes_so() {
+    let mut sound = three_donors();
+    assert!(sound.finish() < 15 * SECOND);
+    let donor = sound.source_of(3);
+    for (narrowed_at, rate) in [(0, THIN), (3, THIN), (9, THIN), (0, THIN / 20), (0, 10 * THIN)] {
+        let mut net = three_donors();
+        net.run_until(narrowed_at * SECOND);
+        net.narrow.insert(donor, (rate, 0));
+        assert!(net.has_by(3, narrowed_at + 30), "{rate} B/s from {narrowed_at} s");
+        assert_eq!(net.made, 2);
+    }
+}
+
+#[test]
+fn a_node_finds_the_one_sound_donor_and_its_chain_follows() {
+    for sound in 0..3 {
+        let mut net = Net::new(&[0, 1, 2, 3, 3, 3, 3, 3], 3, 0, 1);
+        net.narrow.extend((0..3).filter(|it| *it != sound).map(|donor| (donor, (THIN, 0))));
+        assert!(net.finish() < 30 * SECOND, "donor {sound}");
+        assert!(net.made <= 2 && net.copies(|from, _| from < 3) < 1.1, "donor {sound}");
+    }
+}
+
+#[test]
+fn a_node_stays_and_samples_little_if_its_own_link_is_thin_or_all_donors_are() {
+    let cases = [(true, 1), (true, 8), (false, 8)];
+    for ((is_own, chain), rate) in cases.into_iter().flat_map(|it| [(it, THIN), (it, 8 * THIN)]) {
+        let mut net = Net::new(&[vec![0, 1, 2], vec![3; chain]].concat(), 3, 0, 1);
+        match is_own {
+            true => net.inlets.extend((3..3 + chain).map(|node| (node, (rate, 0)))),
+            false => net.narrow.extend((0..3).map(|donor| (donor, (rate, 0)))),
+        }
+        let limit = IMAGE / rate;
+        net.run_until(2 * limit * SECOND);
+        let took = net.finish() / SECOND;
+        // Where every link of a chain is thin, the time that each gives to samples adds up.
+        let allowed = limit + if is_own && chain > 1 { 45 } else { 15 };
+        assert!(took < allowed, "{took} s, where {limit} is the limit");
+        assert!(
+            net.made == 1 && net.copies(|from, to| from < 3 && to >= 3) < 1.01,
+            "{is_own} {rate}"
+        );
+        assert!(net.sampled < rate * 10 * chain as u64, "{} s of samples", net.sampled / rate);
+    }
+}
+
+#[test]
+fn a_node_stays_with_a_slow_donor_when_a_new_start_would_take_longer() {
+    let mut net = three_donors();
+    net.run_until(11 * SECOND);
+    net.narrow.insert(net.source_of(3), (8 * THIN, 0));
+    net.finish();
+    assert_eq!(net.made, 1);
+}
+
+#[test]
+fn a_node_keeps_what_it_has_fetched_through_outages() {
+    for outage in [2, 6, 13, 40].map(|seconds| seconds * SECOND + 500 * MILLI) {
         let mut net = three_donors();
         net.inlets.insert(3, (12_000_000, 0));
         let mut time = 0;
-        for (loss, lasts) in [(0.0, 10 * SECOND), (1.0, outage)].repeat(7) {
+        for (loss, lasts) in [(0.0, 10 * SECOND), (1.0, outage)].repeat(4) {
             (net.loss, time) = (loss, time + lasts);
             net.run_until(time);
         }
-        net
-    };
-    assert!(after_outages_of(0).nodes[3].installed_at.is_some_and(|at| at < 30 * SECOND));
-    let net = after_outages_of(6500 * MILLI);
-    assert_eq!(net.nodes[3].installed_at, None);
-    assert!(net.copies(|_, to| to == 3) > 1.5, "{} copies", net.copies(|_, to| to == 3));
+        assert!(net.nodes[3].installed_at.is_some(), "outages of {outage} µs");
+        assert!(net.made == 1 && net.copies(|_, to| to == 3) < 1.2, "outages of {outage} µs");
+    }
 }
 
 #[test]
-fn known_issue_a_slow_joiner_keeps_the_next_from_a_lone_donor() {
-    let second_has = |rate| {
-        let mut net = Net::new(&[0, 1, 0], 1, 0, 1);
-        net.are_joining = true;
-        net.agenda.clear();
-        net.plan(0, 1, Happening::Start);
-        net.plan(4 * SECOND, 2, Happening::Start);
-        net.inlets.insert(1, (rate, 0));
-        net.run_until(300 * SECOND);
-        net.nodes[2].stored
-    };
-    assert_eq!([100 * THIN, THIN].map(second_has), [CHUNKS, 0]);
+fn a_node_leaves_a_donor_that_has_died_in_an_outage() {
+    let mut net = three_donors();
+    net.run_until(5 * SECOND);
+    let donor = net.source_of(3);
+    (net.loss, net.nodes[donor].dead) = (1.0, true);
+    net.run_until(25 * SECOND);
+    net.loss = 0.0;
+    assert!(net.has_by(3, 50));
 }
 
 #[test]
-fn known_issue_a_sound_node_fetches_at_the_pace_of_a_neighbour_with_a_thin_link() {
-    let two_neighbours = || Net::new(&[0, 0, 0, 1, 1], 3, 0, 1);
-    let mut sound = two_neighbours();
-    assert!(sound.finish() < 30 * SECOND);
-    let mut net = two_neighbours();
-    net.run_until(3 * SECOND);
-    net.inlets.insert(3, (THIN, 0));
-    net.run_until(60 * SECOND);
-    assert_eq!((net.nodes[4].installed_at, net.source_of(4)), (None, 3));
+fn a_node_gives_up_its_only_donor_once_that_is_silent_and_another_member_is_not() {
+    let mut net = Net::new(&[0, 1, 2], 1, 0, 1).with_joiners(&[0]);
+    net.admit(2);
+    let held = &mut net.nodes[0].held;
+    let (member, member_info) =
+        (MemberId(4), held.member(MemberId(4)).unwrap().member_info.clone());
+    let start = crate::control::Control::Start { member, member_info };
+    held.apply(&Author::new(OriginId(2)).control(held, 9, start).unwrap());
+    net.run_until(5 * SECOND);
+    net.nodes[0].dead = true;
+    net.run_until(12 * SECOND);
+    assert!(!matches!(net.nodes[1].transfer.progress(net.now), Some(Progress::Fetching { .. })));
+}
+
+#[test]
+fn an_image_is_kept_through_its_clients_outage_though_another_joiner_comes() {
+    let mut net = Net::new(&[0, 1, 0], 1, 0, 1).with_joiners(&[0, 12]);
+    net.run_until(6 * SECOND);
+    net.cut_off = Some(1);
+    assert!(net.has_by(2, 25));
+    net.cut_off = None;
+    net.finish();
+    assert!(net.made == 2 && net.copies(|_, to| to == 1) < 1.1);
+}
+
+#[test]
+fn slow_joiners_keep_no_other_from_a_lone_donor() {
+    for slow in 1..=4 {
+        let starts = Vec::from_iter((0..=slow as u64).map(|it| it * 8));
+        let regions = Vec::from_iter((0..=slow).chain([0]));
+        let mut net = Net::new(&regions, 1, 0, 1).with_joiners(&starts);
+        net.inlets.extend((1..=slow).map(|node| (node, (THIN, 0))));
+        assert!(net.has_by(slow + 1, starts[slow] + 10), "beside {slow}");
+        assert!((1..=slow).all(|node| net.has_by(node, IMAGE / THIN + 60)));
+        assert_eq!(net.made, slow + 1);
+        net.run_until(net.now + 60 * SECOND);
+        assert!(net.agenda.is_empty(), "an image was never dropped");
+    }
+}
+
+#[test]
+fn a_neighbour_with_a_thin_link_holds_back_no_other() {
+    for (donors, slow) in [(3, [0].as_slice()), (1, &[0]), (3, &[2]), (3, &[0, 2]), (3, &[0, 1])] {
+        let regions = [vec![0; donors], vec![1; 5]].concat();
+        let mut net = Net::new(&regions, donors, 0, 1);
+        net.run_until(3 * SECOND);
+        let mut chain = Vec::from_iter(donors..regions.len());
+        chain.sort_by_key(|node| net.sent.iter().position(|(_, to, _)| to == node));
+        net.inlets.extend(slow.iter().map(|at| (chain[*at], (THIN, 0))));
+        for at in (0..5).filter(|at| !slow.contains(at)) {
+            let limit = if slow.len() == 1 { 30 } else { 45 };
+            assert!(net.has_by(chain[at], limit), "{at} beside {slow:?} and {donors} donors");
+        }
+        assert!(net.made == 1 || slow != [0], "the rest go on with the same image");
+    }
+}
+
+#[test]
+fn a_download_ends_once_pulls_have_brought_all_of_it() {
+    let mut net = Net::new(&[0, 1], 1, 0, 1);
+    net.inlets.insert(1, (THIN, 0));
+    net.run_until(5 * SECOND);
+    net.nodes[1].held = net.nodes[0].held.clone();
+    while net.nodes[1].transfer.progress(net.now).is_some() {
+        net.run_until(net.agenda.first_key_value().unwrap().0.0);
+        assert!(net.now < 7 * SECOND);
+    }
 }

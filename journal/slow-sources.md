@@ -36,7 +36,9 @@ Real processes on a busy machine, with `tc` queues; one run each.
 | A second joiner beside one at 2 Mbit/s | No byte after 75 s | 4.0 s |
 | A link that is up for 10 s and down for 6.5 s, 100 MB at 50 Mbit/s | Nothing after seven spells | Done in the third |
 
-What it costs when nothing is better, in virtual time, for 306 MB. About 3 s of each is the search and the making of the image.
+With nothing better to turn to, one image was made and sent once. Its 25 MB need 49 s at 4 Mbit/s. It took 53 s with three donors that thin, and 61 s with the receiver's own link.
+
+The same cost in virtual time, for 306 MB. About 3 s of each is the search and the making of the image.
 
 | Thin links | Limit, s | Took, s | Samples, in seconds of one link |
 |---|---|---|---|

@@ -49,6 +49,10 @@ pub trait Storage {
     fn finish_writes(&mut self) -> Result<bool, Self::Error> {
         Ok(false)
     }
+    /// How much of such work the job that has just ended had to do first.
+    fn take_inherited_cost(&mut self) -> Duration {
+        Duration::ZERO
+    }
     /// The cost to charge for the job that has just taken `time`.
     fn cost(&mut self, time: Duration) -> Duration {
         time
@@ -214,9 +218,14 @@ fn fill<S: Storage>(storage: &mut S, batch: &mut Committed<S::Reply>) -> Result<
         let is_small = |txn: &&Txn| txn.control().is_none() && !storage.is_large(txn);
         let small = batch.txns[before..].last().filter(is_small).map(|txn| txn.id().origin);
         let cost = storage.cost(now - since);
+        let inherited = storage.take_inherited_cost().min(cost);
         next = storage.schedule(|schedule| {
             small.into_iter().for_each(|origin| schedule.large.note_small(origin, now));
-            schedule.charge(now, is_client, cost);
+            schedule.charge(now, is_client, cost - inherited);
+            if !inherited.is_zero() {
+                // This falls on all clients, and on no kind.
+                schedule.charge(now, true, inherited);
+            }
             let job = if now < deadline { schedule.next(long_too) } else { None };
             job.map(|job| schedule.widen(job, (now, deadline), lanes))
         });

@@ -16,6 +16,9 @@ const ALLOWANCE_DIVISOR: u32 = 32;
 /// beyond [`SMALL_COST`], so small writes keep all of theirs.
 const PACED_DIVISOR: f64 = 2.0;
 const SMALL_COST: Duration = Duration::from_millis(1);
+/// Any write may happen to pay for a cold cache, a chore or a pause of the machine. So after a small write, a
+/// kind is excused what the next costs beyond one, up to this much in this time.
+const EXCUSED: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
 /// How far ahead of its allowance a kind may be.
 const LEAD: Duration = Duration::from_millis(300);
 const LONGEST_DEBT: Duration = Duration::from_secs(5);
@@ -47,6 +50,10 @@ struct Kind<W> {
     paid_at: Duration,
     /// The time that it has had, on the scale of [`Clients::served`].
     served: Duration,
+    /// Whether its last write, if it has had one, cost no more than [`SMALL_COST`].
+    was_small: bool,
+    /// When it has all of [`EXCUSED`] again.
+    excused_until: Duration,
 }
 
 pub(super) struct Clients<W> {
@@ -87,6 +94,18 @@ impl<W: Write> Kind<W> {
             Some(first) if runs_by(first) <= now => Claim::Overdue,
             _ => Claim::Spare,
         }
+    }
+
+    /// How much of a write's cost is held against the kind.
+    fn blame(&mut self, now: Duration, cost: Duration) -> Duration {
+        if !std::mem::replace(&mut self.was_small, cost <= SMALL_COST) || self.was_small {
+            return cost;
+        }
+        let (ratio, since) = (EXCUSED.1.div_duration_f64(EXCUSED.0), self.excused_until.max(now));
+        let excused =
+            (cost - SMALL_COST).min((now + EXCUSED.1).saturating_sub(since).div_f64(ratio));
+        self.excused_until = since + excused.mul_f64(ratio);
+        cost - excused
     }
 }
 
@@ -133,8 +152,13 @@ impl<W: Write> Clients<W> {
     }
 
     fn kind(&mut self, id: u64) -> &mut Kind<W> {
-        let new = || Kind { writes: VecDeque::new(), paid_at: Duration::ZERO, served: self.served };
-        self.kinds.entry(id).or_insert_with(new)
+        self.kinds.entry(id).or_insert_with(|| Kind {
+            writes: VecDeque::new(),
+            paid_at: Duration::ZERO,
+            served: self.served,
+            was_small: true,
+            excused_until: Duration::ZERO,
+        })
     }
 
     /// The strongest claim that any write has, and what to [`pop`](Self::pop) it by.
@@ -167,6 +191,7 @@ impl<W: Write> Clients<W> {
     pub fn charge(&mut self, now: Duration, cost: Duration, share: f64) {
         let Some((id, claim)) = self.running.take() else { return };
         let kind = self.kind(id);
+        let cost = kind.blame(now, cost);
         kind.served += cost;
         if claim != Claim::Spare {
             let paced = cost.saturating_sub(SMALL_COST).mul_f64(PACED_DIVISOR / share);

@@ -117,6 +117,51 @@ fn a_small_write_waits_only_for_the_heavy_one_that_is_running() {
     }
 }
 
+/// Twenty small writes come each second, beside endless replication and at the slowest pace. `cost` gives each
+/// one's by its number. Gives the longest wait in ten seconds.
+fn small_writes_in_a_storm(cost: impl Fn(u32) -> Duration) -> Duration {
+    let (mut node, mut sent, mut longest) = (Node::default(), 0, Duration::ZERO);
+    node.send(1, 50 * MS);
+    node.step();
+    node.hear_peers(20_000);
+    while node.now < 10_000 * MS {
+        if node.now >= sent * 50 * MS {
+            node.schedule.on_backlog(node.now, Backlog { age: node.now + MS, excess: 500 * MS });
+            node.send(2, cost(sent));
+            sent += 1;
+        }
+        if let Some(write) = node.step() {
+            longest = longest.max(node.now - write.cost - write.since);
+        }
+    }
+    longest
+}
+
+#[test]
+fn small_writes_do_not_wait_in_a_storm_because_one_of_them_happened_to_be_slow() {
+    for (slow, every) in [(4, 9), (10, 40), (30, 70), (90, 190)] {
+        let cost = |number| if number % every == 5 { slow * MS } else { MS / 5 };
+        let longest = small_writes_in_a_storm(cost);
+        // Replication may make up for 50 ms that it has lost.
+        assert!(longest <= 55 * MS, "{longest:?}, with {slow} ms for one write in {every}");
+    }
+}
+
+#[test]
+fn a_kind_whose_writes_are_often_slow_loses_its_excuse() {
+    let mut node = Node::default();
+    node.hear_peers(20_000);
+    let (mut costs, mut spent) = ([MS / 5, 20 * MS].into_iter().cycle(), Duration::ZERO);
+    node.send(1, MS / 5);
+    while node.now < 10_000 * MS {
+        if let Some(write) = node.step() {
+            spent += write.cost;
+            node.send(1, costs.next().unwrap());
+        }
+    }
+    assert!(spent < 10_000 * MS / 32 + 250 * MS, "{spent:?}");
+}
+
 #[test]
 fn a_heavy_write_runs_after_two_seconds_or_within_its_timeout_though_the_overload_lasts() {
     for (timeout, wait) in [(None, LONGEST_WAIT), (Some(100 * MS), 50 * MS)] {

@@ -192,6 +192,10 @@ impl Storage for Batch<'_> {
         Ok(self.replica.db.merge_waiting().map(|()| has_waiting)?)
     }
 
+    fn take_inherited_cost(&mut self) -> Duration {
+        self.replica.db.take_inherited_time()
+    }
+
     fn cost(&mut self, mut time: Duration) -> Duration {
         if time > SURELY_WORKING {
             let before = std::mem::replace(&mut self.charged, cpu_time());

@@ -328,6 +328,23 @@ fn a_hot_row_that_is_overwritten_unread_needs_no_second_run_but_a_counter_does()
 }
 
 #[test]
+fn a_write_that_must_first_merge_the_waiting_rows_counts_that_time_apart() {
+    let insert = |k: i64| vec![Statement::new("INSERT INTO t VALUES (?, 0)", [k.into()])];
+    let (mut node, evaluators) = lender("CREATE TABLE t (k INT PRIMARY KEY, a INT)", &insert(0));
+    let scan = || vec!["UPDATE t SET a = a + 1".into()];
+    node.db.begin().unwrap();
+    let inherits =
+        [(insert(1), 2), (insert(2), 3), (scan(), 4), (scan(), 5)].map(|(given, time)| {
+            let (request, stamp) = (Request::Statements(given.into()), node.stamp(time));
+            let evaluation = evaluators.evaluate(&request, &Limits::default());
+            take(&mut node.db, &request, evaluation, stamp, true).unwrap();
+            !node.db.take_inherited_time().is_zero()
+        });
+    node.db.commit().unwrap();
+    assert_eq!(inherits, [false, false, true, false]);
+}
+
+#[test]
 fn only_a_scripts_fixed_time_is_read_before_the_writers_turn() {
     let ddl = "CREATE TABLE t (j INT, k INT, a, b, PRIMARY KEY (j, k))";
     for (value, reads_clock) in

@@ -6,6 +6,7 @@ mod waiting;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use meshrow_core::ids::HlcTimestamp;
 use meshrow_core::rows::{EffectReader, Op};
@@ -13,6 +14,7 @@ use meshrow_core::rows::{EffectReader, Op};
 use self::changed::Changed;
 use self::waiting::Waiting;
 use super::{Database, Local, Step};
+use crate::budget::cpu_time;
 use crate::rows::layout::Layout;
 use crate::rows::replica::Replica;
 use crate::sql::keyed::footprint::{Cells, Trace, Use};
@@ -46,6 +48,8 @@ pub(super) struct Lender {
     reader: EffectReader<'static>,
     pub waiting: Waiting,
     taken: u64,
+    /// See [`Database::take_inherited_time`].
+    inherited: Duration,
 }
 
 impl Lender {
@@ -79,6 +83,11 @@ impl Database {
     /// How many evaluations have held.
     pub fn count_evaluated(&self) -> u64 {
         self.lender.taken
+    }
+
+    /// The CPU time that requests have spent on earlier ones' waiting rows since the last call.
+    pub fn take_inherited_time(&mut self) -> Duration {
+        std::mem::take(&mut self.lender.inherited)
     }
 
     /// Call it once a batch has begun.
@@ -168,7 +177,10 @@ impl Database {
         match waits.then(|| self.run_over_waiting(request, limits, &earlier)).transpose()?.flatten()
         {
             Some((local, trace)) => self.take(request, (local, &trace), stamp, true),
-            None => self.run_request(request, stamp, limits),
+            None => {
+                self.merge_inherited()?;
+                self.run_request(request, stamp, limits)
+            }
         }
     }
 
@@ -241,7 +253,7 @@ impl Database {
         waits: bool,
     ) -> Result<Local> {
         if !waits {
-            self.merge_waiting()?;
+            self.merge_inherited()?;
         }
         let local = self.finish_by_key(request, local, stamp, waits)?;
         let lender = &mut self.lender;
@@ -259,6 +271,16 @@ impl Database {
     /// Whether the tables have yet to get some transactions. Any other work on them must wait for that.
     pub fn has_waiting(&self) -> bool {
         !self.lender.waiting.txns.is_empty()
+    }
+
+    /// Merges those for a request that must follow them.
+    fn merge_inherited(&mut self) -> Result<()> {
+        if self.has_waiting() {
+            let began = cpu_time();
+            self.merge_waiting()?;
+            self.lender.inherited += cpu_time().saturating_sub(began);
+        }
+        Ok(())
     }
 
     /// Gives the tables those now. It is too late to refuse any, so every error is the storage's.

@@ -6,6 +6,7 @@
 
 mod batch;
 mod clients;
+mod crowd;
 mod large;
 mod pace;
 mod reserving;

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::clients::{Claim, Clients};
+use super::crowd::Crowd;
 use super::large::Large;
 use super::pace::{Backlog, Pace};
 use super::reserving::Reserving;
@@ -28,6 +29,8 @@ const SAMPLED_ROWS: usize = 4;
 /// A write that comes while gathered transactions are applied has to wait for all of them.
 const LONGEST_TOGETHER: Duration = Duration::from_millis(25);
 const LEAST_PATIENCE: Duration = Duration::from_millis(2);
+/// The same for a [`Crowd`]: about as long as a quick sync takes.
+const CROWD_PATIENCE: Duration = Duration::from_micros(500);
 /// A batch stops taking jobs after this many times as long as the last sync took, within the bounds
 /// below. A longer one spares syncs, but its pages outgrow the processor's cache.
 const SYNC_TIMES: u32 = 3;
@@ -41,6 +44,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 pub struct Schedule<W> {
     clients: Clients<W>,
+    crowd: Crowd,
     /// Writes that go before every other job.
     first: VecDeque<W>,
     /// Writes that wait for [`release`](Self::release).
@@ -72,6 +76,7 @@ impl<W> Default for Schedule<W> {
     fn default() -> Self {
         Self {
             clients: Clients::default(),
+            crowd: Crowd::default(),
             first: VecDeque::new(),
             held: Vec::new(),
             write_bytes: 0,
@@ -229,7 +234,13 @@ impl<W: Write> Schedule<W> {
     /// batches, so this grows with the time for which it has been.
     pub(super) fn patience(&self) -> Duration {
         let behind = self.behind_since.map_or(Duration::ZERO, |since| self.now - since);
-        LEAST_PATIENCE.max(self.stride).max(behind / 2)
+        let least = if self.has_crowd(self.now) { CROWD_PATIENCE } else { LEAST_PATIENCE };
+        least.max(self.stride).max(behind / 2)
+    }
+
+    /// Whether clients' writes come so quickly that batches should be short, and overlap their syncs.
+    pub fn has_crowd(&self, now: Duration) -> bool {
+        self.crowd.is_there(now)
     }
 
     /// Batches begin this far apart, so each may take as long.
@@ -263,6 +274,7 @@ impl<W: Write> Schedule<W> {
         if self.is_clients_turn(next.map(|(claim, _)| claim)) {
             let write = self.clients.pop(next?)?;
             self.write_bytes -= counted_bytes(&write);
+            self.crowd.on_write(self.now);
             return Some(Job::Write(write));
         }
         let is_wanted = |job: &mut Replication| long_too || !job.is_long();

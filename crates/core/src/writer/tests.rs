@@ -179,6 +179,22 @@ fn a_heavy_write_runs_after_two_seconds_or_within_its_timeout_though_the_overloa
 }
 
 #[test]
+fn batches_are_short_only_while_a_crowd_writes_and_its_syncs_are_quick() {
+    let mut node = Node::default();
+    let mut patience_after = |gap: Duration, stride| {
+        for _ in 0..1000 {
+            node.send(1, gap);
+            node.step();
+        }
+        node.schedule.set_stride(stride);
+        node.schedule.patience().as_micros()
+    };
+    let (quick, slow) = (Duration::ZERO, 20 * MS);
+    let turns = [(MS / 17, quick), (MS / 40, quick), (MS / 40, slow), (MS / 17, quick)];
+    assert_eq!(turns.map(|(gap, stride)| patience_after(gap, stride)), [2000, 500, 20_000, 2000]);
+}
+
+#[test]
 fn only_a_kind_that_waiting_does_not_slow_is_refused() {
     let mut node = Node::default();
     (0..2 * MAX_OVERDUE).for_each(|_| assert!(node.send(1, MS)));

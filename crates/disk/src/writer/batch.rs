@@ -589,12 +589,13 @@ impl<'a> Batch<'a> {
     /// Whether the writer gains by going on while another thread publishes the batch.
     fn is_worth_handing_over(&mut self, txns: &[Txn]) -> bool {
         let mut queue = self.shared.queue.lock();
-        let is_behind = queue.schedule.has_next(queue::now());
+        let now = queue::now();
+        let expects_more = queue.schedule.has_next(now) || queue.schedule.has_crowd(now);
         // A slow write is judged by the commits that have passed it.
         let has_slow_write = queue.aside.is_some() || queue.second.is_some();
         drop(queue);
         let is_long = self.began.elapsed() >= self.shared.options.overlap_after;
-        (is_behind || is_long)
+        (expects_more || is_long)
             && !has_slow_write
             && !txns.is_empty()
             && !needs_tables(self.replica.log.names(), txns, self.origin)

@@ -156,14 +156,15 @@ impl<'a> Writer<'a> {
             }
             self.do_chores()?;
             *self.shared.busy_since.lock() = self.publisher.busy_since();
-            self.publisher.await_shown_until(last_began + self.publisher.stride());
+            let has_crowd = self.shared.queue.lock().schedule.has_crowd(now());
+            self.publisher.await_shown_until(last_began + self.publisher.stride(has_crowd));
             let has_jobs = self.wait()? && self.keep_room()?;
             self.shared.busy_since.lock().get_or_insert_with(Instant::now);
             if has_jobs {
                 last_began = Instant::now();
                 let Self { shared, member, witness, replica, author, room, publisher, .. } = self;
                 let format = replica.fleet_state.format();
-                let stride = publisher.stride();
+                let stride = publisher.stride(has_crowd);
                 let (began, mut queue) = (now(), shared.queue.lock());
                 let is_alone = queue.schedule.jobs() == 1 && queue.schedule.has_only_new_writes();
                 queue.gathering.before_batch(began);

@@ -32,6 +32,8 @@ const MOST_WAITING: usize = 6;
 /// With a stride of this part of the delay, that many batches outlast two syncs.
 const DELAY_PER_STRIDE: u32 = 3;
 const STRIDE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(80));
+/// For a crowd there is no least stride, until so many batches wait. The other places are kept for a slow sync.
+const CROWD_PLACES: usize = 4;
 
 pub type Answer = (Reply, Result<Written, ApiError>);
 
@@ -120,8 +122,10 @@ impl Publisher {
 
     /// How far apart batches should begin while it is busy. Those that queue up share one sync, and short
     /// ones would fill its places long before a slow sync has ended.
-    pub fn stride(&self) -> Duration {
-        (self.delay() / DELAY_PER_STRIDE).clamp(STRIDE.0, STRIDE.1)
+    pub fn stride(&self, has_crowd: bool) -> Duration {
+        let may_hurry = has_crowd && self.desk.state.lock().since.len() < CROWD_PLACES;
+        let least = if may_hurry { Duration::ZERO } else { STRIDE.0 };
+        (self.delay() / DELAY_PER_STRIDE).clamp(least, STRIDE.1)
     }
 
     /// Waits until it has room for a job, and gives the time that the last sync took.

@@ -10,4 +10,4 @@
 
 Each image keeps the pages that have changed since it was made, so a donor sets four aside at most. A lone donor with five slow joiners, each on its own image, still keeps a sixth waiting.
 
-**Test.** `slow_joiners_keep_no_other_from_a_lone_donor`.
+**Test.** `slow_joiners_keep_no_other_from_a_lone_donor`. `known_issue_five_slow_joiners_with_an_image_each_keep_a_sixth_from_a_lone_donor` shows what is left.

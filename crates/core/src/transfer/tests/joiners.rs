@@ -91,5 +91,5 @@ fn a_node_that_has_just_joined_gives_the_next_joiner_an_image() {
     let mut net = Net::new(&[0, 1, 1], 1, 0, 0).with_joiners(&[0, 16]);
     net.joiners_give = true;
     net.finish();
-    assert_eq!(net.source_of(2), 1);
+    assert_eq!(net.copies(|from, _| from == 0), 1.0);
 }

@@ -152,6 +152,15 @@ fn slow_joiners_keep_no_other_from_a_lone_donor() {
 }
 
 #[test]
+fn known_issue_five_slow_joiners_with_an_image_each_keep_a_sixth_from_a_lone_donor() {
+    let starts = [0, 8, 16, 24, 32, 40];
+    let mut net = Net::new(&[0, 1, 2, 3, 4, 5, 0], 1, 0, 1).with_joiners(&starts);
+    net.inlets.extend((1..=5).map(|node| (node, (THIN, 0))));
+    net.run_until(120 * SECOND);
+    assert_eq!((net.made, net.nodes[6].stored), (5, 0));
+}
+
+#[test]
 fn a_neighbour_with_a_thin_link_holds_back_no_other() {
     for (donors, slow) in [(3, [0].as_slice()), (1, &[0]), (3, &[2]), (3, &[0, 2]), (3, &[0, 1])] {
         let regions = [vec![0; donors], vec![1; 5]].concat();

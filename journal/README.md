@@ -54,10 +54,10 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 |---|---|
 | What do we take from other systems? | [Prior art](prior-art.md) |
 | Which write wins? | [Merge rule](merge-rule.md), [Clocks](clocks.md), [SQL's time](sql-time.md), [Deletes](deletes.md) |
-| When may a tombstone go? | [Sealing](sealing.md), [Absence](absence.md) |
+| When may a tombstone go? | [Sealing](sealing.md), [Absence](absence.md), [Short reports](short-reports.md) |
 | How does a write reach every node? | [Broadcast](broadcast.md), [Three planes](three-planes.md), [Mending](mending.md), [Bad links](full-links.md), [What keeps a thin link full](thin-links-in-large-fleets.md), [False jams](false-jams.md) |
 | TCP, QUIC or UDP? | [Transport](transport.md), [Datagrams](datagrams.md), [Narrow paths](narrow-paths.md), [Lossy or full](lossy-or-full.md), [A delay that is not our queue](wandering-delay.md) |
-| How does a node catch up? | [Catch-up](catch-up.md), [Jams](jams.md), [Slow replay](slow-replay.md) |
+| How does a node catch up? | [Catch-up](catch-up.md), [Jams](jams.md), [Slow replay](slow-replay.md), [Slow sources](slow-sources.md), [Late joiners](late-joiners.md) |
 | How does much data cross regions? | [Parallel transfer](parallel-transfer.md), [Swarm](swarm.md) |
 | How do the sides of a partition merge? | [Merging](merging.md), [Backlog](backlog.md), [Reunions](reunions.md), [Merging in step](merging-in-step.md), [Calm reunions](calm-reunions.md), [Timelines](catch-up-timelines.md), [What keeps it slow](queue-and-merge.md) |
 | What does a token prove? | [Acknowledgements](acknowledgements.md), [Positions](positions.md) |
@@ -67,10 +67,10 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | Question | Entries |
 |---|---|
 | How do voters agree? | [Decrees](decrees.md) |
-| How does a claim get one winner? | [Linearizable tables](linearizable.md), [Terms and decrees](terms-and-decrees.md), [Frame bounds](frame-bounds.md), [One write path](one-write-path.md), [Footprints](footprints.md), [One judge of keys](one-judge-of-keys.md), [Unique keys](unique-keys.md) |
+| How does a claim get one winner? | [Linearizable tables](linearizable.md), [Terms and decrees](terms-and-decrees.md), [Frame bounds](frame-bounds.md), [One write path](one-write-path.md), [Footprints](footprints.md), [One judge of keys](one-judge-of-keys.md), [Unique keys](unique-keys.md), [Mixed claims](mixed-claims.md) |
 | How does a machine read without being a member? | [Followers](followers.md) |
 | How do members come and go? | [Admission](admission.md), [Eviction](eviction.md), [Churn](churn.md), [Members that wait](members-that-wait.md) |
-| What if a disk was rolled back or cloned? | [Doubles](doubles.md), [Starting](starting.md) |
+| What if a disk was rolled back or cloned? | [Doubles](doubles.md), [Starting](starting.md), [A boot of all](boot-of-all.md) |
 
 ### Storage
 
@@ -81,7 +81,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | What if the disk is damaged, full or slow? | [Damage](damage.md), [Audit](audit.md), [Disk use](disk-use.md), [Capped disk](capped-disk.md), [Keeping evidence](keeping-evidence.md) |
 | What if the file is larger than memory? | [Cold files](cold-files.md) |
 | What does a peer's row cost? | [Versions](versions.md), [Write path](write-path.md), [Writer](writer.md), [Page editor](page-editor.md), [Applier](applier.md), [Burst](burst.md), [Signposts](signposts.md), [Sustained rate](sustained-rate.md), [Last tenth](last-tenth.md), [Publisher](publisher.md), [Storm](storm.md), [Lanes](lanes.md) |
-| What does a node's own row cost? | [Origin](origin.md), [By key](by-key.md), [Commit cost](commit-cost.md), [Own writes](own-writes.md), [Expressions by key](expressions-by-key.md), [Evaluation](evaluation.md), [Real rates](real-rates.md), [Long runs](long-runs.md) |
+| What does a node's own row cost? | [Origin](origin.md), [By key](by-key.md), [Commit cost](commit-cost.md), [Own writes](own-writes.md), [Expressions by key](expressions-by-key.md), [Evaluation](evaluation.md), [Real rates](real-rates.md), [Long runs](long-runs.md), [Crowds of writers](crowds-of-writers.md) |
 | How does an import know what a file means? | [Two readings](two-readings.md) |
 | How long does a load take? | [Loading](loading.md) |
 | How do everyday statements and files fare? | [Daily use](daily-use.md) |

@@ -10,8 +10,6 @@ Between quiet hosts, the 5 s after the kill had a p90 excess of 790 ms, against 
 
 It probably also kept [3,000 members from forming a fleet](../three-thousand.md#they-did-not-form-a-fleet).
 
-**Not fixed.** Leases rest on those verdicts, and a false death is a wrong answer.
+**Partly fixed.** From format 7 [only the voters inquire](../judging-once.md), so a member that is merely slow gets about ten dials. But once they have found it dead, each node pings it, unless it says that it is starting. That stays, because a member that a node can reach must count as alive there.
 
-**What to try.** Let the voters judge, and have the others ask only them, through the heads of their groups. A voter asks the suspect's region, so a member that has lost its far links still counts as alive. A node need ping only suspects of its own region. That leaves about twenty dials for each suspect.
-
-**Test.** `known_issue_that_every_node_dials_every_suspect` counts the dials in simulated time: about 1,000 for each death among 200 nodes. The simulator charges no CPU for them, so it does not show the lag.
+**Test.** `known_issue_that_every_node_dials_every_suspect` counts the dials in simulated time. Among 200 nodes, each death still costs over 100. The simulator charges no CPU for them, so it does not show the lag.

@@ -4,6 +4,7 @@
 pub mod abridged;
 pub mod freshness;
 pub mod reach;
+pub mod roll;
 
 use std::ops::Range;
 
@@ -139,6 +140,8 @@ pub enum Message {
         to: MemberId,
         message: term::Message,
     },
+    /// Since format 7.
+    Roll(roll::Message),
 }
 
 /// Some nodes that have passed other decrees than the sender, whose latest is `decree`.

@@ -60,6 +60,7 @@ impl Engine {
         self.node.overlay.heard(steady, from);
         self.leaving.on_heard(member);
         self.surveyor.on_frame(&self.consensus, steady, from, member);
+        self.liveness.roll.on_heard(member);
         self.on_message(now, (from, member), message);
     }
 
@@ -71,6 +72,7 @@ impl Engine {
             | Message::Pulled(_)
             | Message::Swap(_)
             | Message::Swapped(_)
+            | Message::Roll(_)
                 if self.fork.is_on_other_side((from, member)) => {}
             Message::Overlay(message) => {
                 self.node.overlay.on_message(steady, now.wall, from, message)
@@ -180,6 +182,9 @@ impl Engine {
                 self.freshness.on_position(&self.node, &self.consensus, now, member, answer)
             }
             Message::Reach(message) => self.on_reach(steady, from, message),
+            Message::Roll(message) => {
+                self.liveness.roll.on_message(&mut self.node, steady, member, message)
+            }
             Message::AskBehind(due) => {
                 let is_merging = self.meeting.is_installing()
                     || self.anti_entropy.leaves_to_snapshot(steady, due.origin, &self.inbox);

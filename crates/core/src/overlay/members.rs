@@ -31,9 +31,9 @@ const VISIT_GAP: Micros = 20 * SECOND;
 const TROUBLED_VISIT_GAP: Micros = 3 * SECOND;
 /// Limits the argument with a peer that the others can reach.
 const ACCUSATION_GAP: Micros = 30 * SECOND;
-/// Every node checks an accusation, and their questions would keep a full link full. So a peer behind one is
-/// left to its own region for this long.
-const EXCUSE: Micros = 10 * SECOND;
+/// The questions that check an accusation would keep a full link full. So a peer behind one is left to its
+/// own region for this long.
+pub const EXCUSE: Micros = 10 * SECOND;
 
 /// For so long after two nodes knew the same rumours, they swap only those that have changed since.
 const AGREEMENT: Micros = 20 * SECOND;
@@ -82,6 +82,8 @@ pub struct Members {
     contacts: BTreeMap<Address, Contact>,
     chosen: BTreeSet<Address>,
     rumours: Rumours,
+    /// Where the members are that the voters have found dead, if they have lately said.
+    pub condemned: Option<BTreeSet<Address>>,
     /// When the link from each region was last said to be full.
     full_links: BTreeMap<String, Micros>,
     /// The peer being visited, and since when.
@@ -109,6 +111,7 @@ impl Members {
             contacts: BTreeMap::new(),
             chosen: BTreeSet::new(),
             rumours: Rumours::default(),
+            condemned: None,
             full_links: BTreeMap::new(),
             visit: (None, now),
             connected: None,
@@ -187,6 +190,10 @@ impl Members {
 
     pub fn on_full_link(&mut self, now: Micros, region: &str) {
         self.full_links.insert(region.to_owned(), now);
+    }
+
+    pub fn is_link_full(&self, region: &str) -> bool {
+        within(self.full_links.get(region).copied(), EXCUSE, self.now)
     }
 
     pub fn denials(&self, addr: Address) -> u32 {
@@ -306,7 +313,7 @@ impl Members {
                 self.connected.is_some()
                     && !self.is_small()
                     && self.directory.is_member(addr)
-                    && !self.rumours.is_down(addr)
+                    && !self.is_said_to_be_down(addr)
                     && !(self.far_links.is_cut_off() && self.is_far(addr))
             }
         }
@@ -330,6 +337,12 @@ impl Members {
 
     pub fn is_small(&self) -> bool {
         self.directory.peer_count() <= SMALL_FLEET
+    }
+
+    /// A side that was cut off returns with rumours about everyone. So one about a far peer needs the voters' word.
+    fn is_said_to_be_down(&self, addr: Address) -> bool {
+        self.rumours.is_down(addr)
+            && (self.condemned.as_ref().is_none_or(|it| it.contains(&addr)) || !self.is_far(addr))
     }
 
     /// Whether it is a member in another region.

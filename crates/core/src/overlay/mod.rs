@@ -16,12 +16,13 @@ mod members;
 mod push;
 mod rumours;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use self::clocks::Reading;
 pub use self::clocks::{ClockWarning, Clocks, JUMP_LIMIT};
+pub use self::members::EXCUSE;
 use self::members::Members;
 use self::push::Push;
 use crate::ids::{Address, Micros};
@@ -212,6 +213,16 @@ impl Overlay {
         self.members.far_links.set_bearings(landmarks, is_in_touch);
     }
 
+    /// Says where the members are that the voters have found dead, if they have lately said.
+    pub fn set_condemned(&mut self, condemned: Option<BTreeSet<Address>>) {
+        self.members.condemned = condemned;
+    }
+
+    /// Whether this node probes every peer itself.
+    pub fn is_small(&self) -> bool {
+        self.members.is_small()
+    }
+
     /// How long this node usually takes to commit what is pushed. Its region's tick follows that.
     pub fn set_commit_time(&mut self, time: Micros) {
         self.push.set_commit_time(time);
@@ -328,6 +339,11 @@ impl Overlay {
                 directory.regions().get(region).filter(|_| self.members.has_thin_link(peer));
             theirs.map_or(1, Vec::len).max(self.sharers(now))
         })
+    }
+
+    /// Whether the link from that region has just been said to be full.
+    pub fn is_link_full(&self, region: &str) -> bool {
+        self.members.is_link_full(region)
     }
 
     pub fn region_count(&self) -> usize {

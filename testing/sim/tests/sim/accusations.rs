@@ -87,6 +87,9 @@ fn a_new_rumour_travels_without_the_old_ones() -> Outcome {
 fn a_voter_calls_a_suspect_once_for_all_who_ask() -> Outcome {
     const TIME: Micros = 15 * SECOND;
     let world = &mut fleet(16)?;
+    // Every node then inquires, as at format 6.
+    world.loses = Some(|it| matches!(it, Message::Roll(_)));
+    world.run(10 * SECOND)?;
     let (voters, others) = by_seat(world);
     world.kill(others[0]);
     let is_call = |(from, message): &&(Host, Message)| {

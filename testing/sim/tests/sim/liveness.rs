@@ -297,12 +297,17 @@ fn a_member_that_returned_while_a_node_was_away_is_not_judged_dead_by_it() {
 
 #[test]
 fn a_node_that_restarts_judges_the_members_while_others_keep_dying() {
+    judges_while_others_go(World::crash);
+    judges_while_others_go(|world, victim| _ = world.isolate(&[victim]));
+}
+
+fn judges_while_others_go(fate: fn(&mut World, Host)) {
     play_abroad(|world| {
         let (reader, voters) = (region(5)[0], world.disk(0).fleet_state.voters().to_vec());
         let mut victims = all_but(world, &region(5));
         victims.retain(|host| !voters.contains(&world.disk(*host).member));
         for (second, &victim) in victims[..20].iter().enumerate() {
-            world.crash(victim);
+            fate(world, victim);
             if second == 5 {
                 restart(world, reader)?;
             }

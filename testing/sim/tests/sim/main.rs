@@ -7,6 +7,7 @@ mod claims;
 mod clocks;
 mod cloned_voters;
 mod crowds;
+mod deaths;
 mod decoders;
 mod dependencies;
 mod doubles;

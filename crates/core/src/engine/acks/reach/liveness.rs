@@ -1,12 +1,13 @@
 //! Decides which members to report as dead.
 //!
-//! The overlay's failure detector is good enough for routing, but can be wrong: a rumour may come
-//! from a node that was cut off, and one link may lose packets. So here it only makes a member a
-//! *suspect*.
+//! A member that seems silent is only a *suspect*: a rumour may come from a node that was cut off, and
+//! one link may lose packets. In an *inquiry*, a node pings the suspect, and also probes it indirectly,
+//! through the voters and the suspect's region. It is dead if it answers neither, while a majority of
+//! the voters keeps answering the same probe.
 //!
-//! This node pings a suspect, and also probes it indirectly, through the voters and the suspect's
-//! region. It is dead if it answers neither, while a majority of the voters keeps answering the
-//! same probe. Nothing is sent while there are no undecided suspects.
+//! In a large fleet only the voters inquire, after those that miss their [roll](super::roll). The
+//! others take their word, but first ping each of those members, since they may reach it themselves.
+//! A node that gets no such word inquires for itself, after those that the overlay suspects.
 //!
 //! A member whose address answers, but says that it [waits](Conduct::Waiting), is as good as dead. Its
 //! word spares most nodes the inquiry, since a whole fleet may be starting.
@@ -16,7 +17,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::routing::ask_through;
+use super::roll::{Attendance, Roll};
+use super::routing::{GROUP, ask_through, by_region};
 use super::witnesses::Witnesses;
 use crate::consensus::majority;
 use crate::engine::node::Node;
@@ -41,8 +43,15 @@ const RESTART: Micros = 3 * SECOND;
 const NEIGHBOURS: usize = 2;
 /// The most suspects that one round takes up. A heal can bring a rumour about every member.
 const BATCH: usize = 16;
-/// Voters are few, and hide the leases of the dead, so they take more.
-const VOTERS_BATCH: usize = 128;
+/// Voters are few, and the others wait for their word, so they take more.
+const VOTERS_BATCH: usize = 1024;
+/// How long a node pings a member that the voters have found dead. It covers dialling across the world.
+const LAST_CHANCE: Micros = 1900 * MILLI;
+/// How long a node waits for the voters' word, before it inquires for itself. One that is being called
+/// waits twice as long, since voters that have just started may be holding their first inquiry.
+const WORD_TIME: Micros = 5 * SECOND;
+/// How long after its inquiry began a voter expects the others to agree.
+const AGREEMENT: Micros = 8 * SECOND;
 /// How long after a start or a cut a node may still lack the fleet's rumours.
 const RUMOUR_TIME: Micros = 2 * SECOND;
 /// How many of its region a node that is cut off takes as witnesses. With only a few, a handful
@@ -51,7 +60,11 @@ const LOCAL_WITNESSES: usize = 63;
 
 #[derive(Debug, Default)]
 pub struct Liveness {
-    /// Those that the overlay took to be serving at the last round.
+    pub roll: Roll,
+    basis: Basis,
+    /// When it last had the voters' word, or a roll of its own.
+    word_at: Option<Micros>,
+    /// Those that it took to be serving at the last round.
     running: BTreeSet<MemberId>,
     suspects: BTreeMap<MemberId, Suspect>,
     /// By ticket.
@@ -67,6 +80,17 @@ pub struct Liveness {
     has_judged_all: bool,
 }
 
+/// What makes a member a suspect.
+#[derive(Debug, Default)]
+enum Basis {
+    #[default]
+    Rumours,
+    /// This voter's own roll.
+    Roll(Attendance),
+    /// The voters' word that these are dead. It may be yet to come.
+    Word(Option<BTreeSet<MemberId>>),
+}
+
 #[derive(Debug)]
 struct Suspect {
     /// The latest that was known.
@@ -77,6 +101,10 @@ struct Suspect {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
     Due(Micros),
+    /// The voters do not name it as dead.
+    Unnamed,
+    /// The voters have found it dead, and this node has pinged it since this time.
+    Pinged(Micros),
     /// The inquiry with this ticket asks for it.
     Asked(u64),
     /// It was found dead when it had denied this many rumours. It may deny another through peers
@@ -153,7 +181,7 @@ impl Liveness {
     pub fn silences(&self) -> impl Iterator<Item = (MemberId, Micros)> {
         self.suspects.iter().filter_map(|(id, it)| match it.step {
             Step::Closed(_, began) => Some((*id, began)),
-            Step::Due(_) | Step::Asked(_) => None,
+            _ => None,
         })
     }
 
@@ -178,27 +206,128 @@ impl Liveness {
         }
         self.round_at = now + ROUND;
         node.overlay.set_bearings(far_voters(node), self.in_touch.is_some());
+        self.roll.tick(node, now);
+        self.choose_basis(node, now);
         self.name_suspects(node, now);
-        self.has_rumours = self.in_touch.is_some_and(|since| now >= since + RUMOUR_TIME);
+        self.has_rumours = self.in_touch.is_some_and(|since| now >= since + RUMOUR_TIME)
+            && !matches!(self.basis, Basis::Word(None));
+        self.follow_word(node, now);
         let witnesses = self.witnesses(node);
         self.begin_inquiry(node, now, &witnesses);
         self.inquire(node, now, &witnesses);
         self.check_recalled(node, now);
         self.has_judged_all |= self.in_touch.is_some()
             && self.suspects.values().all(Suspect::is_judged)
+            && !matches!(&self.basis, Basis::Roll(it) if !it.unknown.is_empty())
             && (self.has_rumours || self.running.iter().all(|id| has_answered(node, *id)));
+        if self.calls_roll(node) {
+            self.roll.call(node, now, self.dead(), self.has_judged_all);
+        } else {
+            self.roll.stop_calling();
+        }
+    }
+
+    fn dead(&self) -> BTreeSet<MemberId> {
+        self.suspects.keys().copied().filter(|id| self.is_dead(*id)).collect()
+    }
+
+    fn is_dead(&self, id: MemberId) -> bool {
+        self.suspects.get(&id).is_some_and(|it| it.is_alive == Some(false))
+    }
+
+    /// Since when it has been in touch with voters that call the roll.
+    fn in_touch_with_roll(&self, node: &Node) -> Option<Micros> {
+        self.in_touch.filter(|_| node.durable.has_format_7() && !node.overlay.is_small())
+    }
+
+    fn calls_roll(&self, node: &Node) -> bool {
+        self.in_touch_with_roll(node).is_some() && node.durable.voters().contains(&node.member)
+    }
+
+    fn choose_basis(&mut self, node: &mut Node, now: Micros) {
+        let since = self.in_touch_with_roll(node);
+        let word = since.and_then(|_| self.roll.word(now));
+        let address = |id: &MemberId| Some(node.durable.member(*id)?.member_info.address);
+        let condemned = word.as_ref().map(|it| it.iter().filter_map(address).collect());
+        node.overlay.set_condemned(condemned);
+        let attendance = self.calls_roll(node).then(|| self.roll.attendance(node, now)).flatten();
+        if word.is_some() || attendance.is_some() {
+            self.word_at = Some(now);
+        }
+        let patience = if self.roll.is_called(now) { 2 * WORD_TIME } else { WORD_TIME };
+        let is_awaited = since.is_some_and(|it| now < it.max(self.word_at.unwrap_or(0)) + patience);
+        self.basis = match (attendance, word, std::mem::take(&mut self.basis)) {
+            (Some(attendance), word, _) => {
+                word.inspect(|word| self.doubt_own_verdicts(now, word));
+                Basis::Roll(attendance)
+            }
+            _ if !is_awaited => Basis::Rumours,
+            (None, None, Basis::Word(last)) => Basis::Word(last),
+            (None, None, Basis::Roll(_)) if self.has_judged_all => Basis::Word(Some(self.dead())),
+            (None, word, _) => Basis::Word(word),
+        };
+    }
+
+    /// A member may have returned where only the other voters reach it.
+    fn doubt_own_verdicts(&mut self, now: Micros, word: &BTreeSet<MemberId>) {
+        for (_, suspect) in self.suspects.iter_mut().filter(|(id, _)| !word.contains(id)) {
+            if matches!(suspect.step, Step::Closed(_, began) if now >= began + AGREEMENT) {
+                suspect.step = Step::Due(now);
+            }
+        }
+    }
+
+    /// Those that the word does not name are alive, unless they say that they wait. The others are dead,
+    /// unless they answer a ping.
+    fn follow_word(&mut self, node: &mut Node, now: Micros) {
+        // The first words after a start or a cut may have been long on their way.
+        let (Basis::Word(Some(dead)), true) = (&self.basis, self.has_rumours) else { return };
+        let waiting = node.members_that_are(Conduct::Waiting);
+        let only_reached_here = regions_that_voters_miss(node, &self.running, dead);
+        for (id, suspect) in self.suspects.iter_mut().filter(|it| !waiting.contains(it.0)) {
+            let Some(member) = node.durable.member(*id).map(|it| &it.member_info) else { continue };
+            if !dead.contains(id) {
+                *suspect = Suspect { is_alive: Some(true), step: Step::Unnamed };
+                continue;
+            }
+            let since = match suspect.step {
+                Step::Unnamed => now,
+                Step::Due(at) if at <= now => now,
+                Step::Pinged(since) => since,
+                _ => continue,
+            };
+            if now < since + LAST_CHANCE && node.overlay.probe(now, member.address) {
+                suspect.step = Step::Pinged(since);
+            } else if only_reached_here.contains(&member.region) {
+                suspect.step = Step::Due(now);
+            } else {
+                let step = Step::Closed(node.overlay.denials(member.address), 0);
+                *suspect = Suspect { is_alive: Some(false), step };
+            }
+        }
     }
 
     fn keep_only_deaths(&mut self, now: Micros) {
         self.suspects.retain(|_, it| it.is_alive == Some(false));
         self.suspects.values_mut().for_each(|it| it.step = Step::Due(now));
         self.inquiries.clear();
+        self.basis = Basis::Rumours;
         (self.has_rumours, self.has_judged_all) = (false, false);
     }
 
     fn running_now(&self, node: &Node) -> BTreeSet<MemberId> {
         let mut running = node.members_that_are(Conduct::Serving);
-        running.retain(|id| !self.recalled.contains(id) || has_answered(node, *id));
+        let is_doubted = |id: &MemberId| match &self.basis {
+            Basis::Rumours => false,
+            Basis::Word(Some(dead)) if self.has_rumours || dead.contains(id) => dead.contains(id),
+            Basis::Roll(_) | Basis::Word(_) => self.is_dead(*id),
+        };
+        running
+            .retain(|id| !self.recalled.contains(id) && !is_doubted(id) || has_answered(node, *id));
+        if let Basis::Roll(Attendance { present, unknown }) = &self.basis {
+            running.retain(|id| unknown.contains(id) || *id == node.member);
+            running.extend(present);
+        }
         running
     }
 
@@ -221,9 +350,9 @@ impl Liveness {
         if self.in_touch.is_some() {
             return node.durable.voters().to_vec();
         }
-        let is_dead = |id: &_| self.suspects.get(id).is_some_and(|it| it.is_alive == Some(false));
         let members = node.durable.members().map(|(id, _)| id);
-        members.filter(|id| is_neighbour(node, *id) && !is_dead(id)).take(LOCAL_WITNESSES).collect()
+        let living = members.filter(|id| is_neighbour(node, *id) && !self.is_dead(*id));
+        living.take(LOCAL_WITNESSES).collect()
     }
 
     fn name_suspects(&mut self, node: &Node, now: Micros) {
@@ -232,8 +361,9 @@ impl Liveness {
         let mut known = std::mem::take(&mut self.suspects);
         let waiting = node.members_that_are(Conduct::Waiting);
         // A janitor needs an inquiry before it hides leases, and so begins one at once.
+        let has_word = matches!(self.basis, Basis::Word(_));
         let may_be_janitor =
-            self.in_touch.is_none() || node.durable.voters().contains(&node.member);
+            self.in_touch.is_none() || !has_word && node.durable.voters().contains(&node.member);
         for (id, member) in node.durable.members().filter(|it| !self.running.contains(&it.0)) {
             // It keeps the verdict that it had, or a fleet in which some member is always in doubt
             // would never be judged.
@@ -245,7 +375,12 @@ impl Liveness {
                 known.remove(&id).unwrap_or(Suspect { is_alive, step: Step::Due(due) });
             let denials = node.overlay.denials(member.member_info.address);
             if matches!(suspect.step, Step::Closed(then, _) if then != denials) {
-                suspect.step = Step::Due(now);
+                // If it is back for all, the voters' word says so first.
+                suspect.step = Step::Due(if has_word && !takes_word { now + VOUCHED } else { now });
+            }
+            if matches!(suspect.step, Step::Unnamed | Step::Pinged(_)) && (!has_word || takes_word)
+            {
+                suspect.step = Step::Due(due);
             }
             // Health may await a first verdict, which must not wait for peers that start more slowly.
             // After a boot of the fleet their word is often out of date, so they get a restart's time.
@@ -263,7 +398,8 @@ impl Liveness {
     fn begin_inquiry(&mut self, node: &mut Node, now: Micros, witnesses: &[MemberId]) {
         let is_cut_off = self.in_touch.is_none();
         let near = witnesses.iter().filter(|id| self.running.contains(id));
-        if is_cut_off && near.count() < majority(witnesses.len()) {
+        let awaits_word = matches!(self.basis, Basis::Word(_)) && !self.has_rumours;
+        if awaits_word || is_cut_off && near.count() < majority(witnesses.len()) {
             return;
         }
         let mut due: Vec<_> = (self.suspects.iter_mut())
@@ -286,7 +422,7 @@ impl Liveness {
     }
 
     fn inquire(&mut self, node: &mut Node, now: Micros, witnesses: &[MemberId]) {
-        let Liveness { running, suspects, inquiries, .. } = self;
+        let Liveness { running, suspects, inquiries, basis, .. } = self;
         inquiries.retain(|&ticket, inquiry| {
             let asked = suspects.iter_mut().filter(|(_, it)| it.step == Step::Asked(ticket));
             let asked = asked.filter_map(|(id, it)| {
@@ -305,7 +441,7 @@ impl Liveness {
             asked
                 .iter()
                 .for_each(|(_, address, _)| may_answer |= node.overlay.probe(now, *address));
-            if !may_answer || now >= inquiry.began + PING_TIME {
+            if !may_answer || now >= inquiry.began + PING_TIME || matches!(basis, Basis::Roll(_)) {
                 let subject = Subject::new(ticket, &Token { write: None, found: None });
                 let called: Vec<_> = asked.iter().map(|(id, ..)| *id).collect();
                 ask_their_regions(node, &subject, running, &called);
@@ -316,6 +452,20 @@ impl Liveness {
     }
 }
 
+/// The regions in which the voters have found all dead, though some answer this node. The voters could not
+/// ask those for the rest.
+fn regions_that_voters_miss(
+    node: &Node,
+    running: &BTreeSet<MemberId>,
+    dead: &BTreeSet<MemberId>,
+) -> BTreeSet<String> {
+    let mut regions = by_region(node, running.intersection(dead).copied());
+    for (_, member) in node.durable.members().filter(|(id, _)| !dead.contains(id)) {
+        regions.remove(&member.member_info.region);
+    }
+    regions.into_keys().collect()
+}
+
 /// A member that has lost its far links still answers its own region.
 fn ask_their_regions(
     node: &mut Node,
@@ -323,14 +473,11 @@ fn ask_their_regions(
     running: &BTreeSet<MemberId>,
     called: &[MemberId],
 ) {
-    for &suspect in called {
-        let region = node.durable.member(suspect).map(|it| &it.member_info.region);
-        let peers = node.durable.members().filter(|(id, it)| {
-            Some(&it.member_info.region) == region && *id != node.member && running.contains(id)
-        });
+    let mut helpers = by_region(node, running.iter().copied().filter(|id| *id != node.member));
+    for (region, suspects) in by_region(node, called.iter().copied()) {
         let mut rng = fastrand::Rng::with_seed(subject.ticket);
-        for peer in rng.choose_multiple(peers.map(|(id, _)| id), NEIGHBOURS) {
-            ask_through(node, peer, subject, &[suspect]);
+        for peer in rng.choose_multiple(helpers.remove(&region).unwrap_or_default(), NEIGHBOURS) {
+            suspects.chunks(GROUP).for_each(|some| ask_through(node, peer, subject, some));
         }
     }
 }

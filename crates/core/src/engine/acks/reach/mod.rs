@@ -7,6 +7,7 @@
 pub mod duty;
 pub mod liveness;
 mod questions;
+mod roll;
 pub mod routing;
 pub mod witnesses;
 

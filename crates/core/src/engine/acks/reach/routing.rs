@@ -101,7 +101,10 @@ fn alive(node: &Node, group: &[MemberId]) -> Vec<MemberId> {
     group.iter().copied().filter(serves).collect()
 }
 
-fn by_region(node: &Node, ids: impl Iterator<Item = MemberId>) -> BTreeMap<String, Vec<MemberId>> {
+pub fn by_region(
+    node: &Node,
+    ids: impl Iterator<Item = MemberId>,
+) -> BTreeMap<String, Vec<MemberId>> {
     let mut regions = BTreeMap::<&str, Vec<_>>::new();
     for (id, member) in ids.filter_map(|id| Some((id, node.durable.member(id)?))) {
         regions.entry(&member.member_info.region).or_default().push(id);

@@ -1,0 +1,226 @@
+//! A voter's part in the roll.
+//!
+//! A voter that is slow or badly linked would miss healthy members, and make the other voters call
+//! them. So it calls those voters too, and a call is overdue only once most have answered a later one.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::words::Speaker;
+use super::{Outbox, PATIENCE, PERIOD};
+use crate::consensus::majority;
+use crate::engine::acks::reach::routing::{GROUP, by_region};
+use crate::engine::node::Node;
+use crate::ids::{MILLI, MemberId, Micros, SECOND};
+use crate::overlay::{Conduct, EXCUSE};
+use crate::wire::roll::Message;
+
+/// A voter leaves the roll to the others while most have answered none of its calls of this long.
+const DOUBT: Micros = 2500 * MILLI;
+/// Long enough to dial a gatherer across the world, and for that to call its group.
+const FIRST_PATIENCE: Micros = 2500 * MILLI;
+/// How long a member that has failed as a gatherer is passed over.
+const SHUNNED: Micros = 300 * SECOND;
+
+/// The members that are in neither set are absent.
+#[derive(Debug, Default)]
+pub struct Attendance {
+    pub present: BTreeSet<MemberId>,
+    /// Those that it has only begun to call.
+    pub unknown: BTreeSet<MemberId>,
+}
+
+#[derive(Debug, Default)]
+pub struct Caller {
+    /// The latest call that each voter has answered, and whether its link is thin.
+    voters: BTreeMap<MemberId, (Micros, bool)>,
+    /// It is empty while this voter leaves the roll to the others.
+    members: BTreeMap<MemberId, Member>,
+    /// The absent, and whether a frame has come from each since it was last called.
+    stirs: BTreeMap<MemberId, bool>,
+    speaker: Speaker,
+}
+
+#[derive(Debug, Default)]
+struct Member {
+    /// `None` at first.
+    is_present: Option<bool>,
+    /// The first call of its group since it was last known to be there.
+    called: Option<Micros>,
+    /// The gatherer that names it. Without one it is called directly.
+    listed: Option<MemberId>,
+    /// Whether that gatherer has a thin link.
+    is_thin: bool,
+    /// When it was last asked to gather, and the first such call since its last answer.
+    asked: (Option<Micros>, Option<Micros>),
+    /// The latest call that it answered as a gatherer.
+    gathered: Option<Micros>,
+    /// Whom it then named.
+    named: Vec<MemberId>,
+    shunned_until: Micros,
+}
+
+impl Member {
+    fn attend(&mut self, sent: Micros) {
+        if self.called.is_none_or(|at| at <= sent) || self.is_present != Some(true) {
+            (self.is_present, self.called) = (Some(true), None);
+        }
+    }
+}
+
+impl Caller {
+    pub fn attendance(&mut self, node: &Node, now: Micros) -> Option<Attendance> {
+        let seats = node.durable.voters();
+        self.voters.retain(|id, _| seats.contains(id));
+        let mut answered = Vec::from_iter(self.voters.values().map(|(at, _)| *at));
+        answered.sort_unstable_by_key(|at| Reverse(*at));
+        let as_of = answered.get(majority(seats.len()) - 1).filter(|at| now < **at + DOUBT);
+        let mut known = std::mem::take(&mut self.members);
+        let is_spared = node.overlay.has_thin_link(now)
+            && self.voters.values().any(|(at, is_thin)| !is_thin && now < at + DOUBT);
+        let Some(&as_of) = as_of.filter(|_| !is_spared) else {
+            self.stirs.clear();
+            return None;
+        };
+        let mut attendance = Attendance::default();
+        for (id, it) in node.durable.members() {
+            let mut member = known.remove(&id).unwrap_or_default();
+            let is_overdue = |since: Option<Micros>, patience| {
+                let is_thin =
+                    || member.is_thin || node.overlay.is_link_full(&it.member_info.region);
+                since.is_some_and(|at| {
+                    as_of >= at + patience && (as_of >= at + EXCUSE || !is_thin())
+                })
+            };
+            let is_tried = member.gathered.is_some();
+            let has_failed =
+                is_overdue(member.asked.1, if is_tried { PATIENCE } else { FIRST_PATIENCE });
+            let patience = if member.is_present.is_some() { PATIENCE } else { FIRST_PATIENCE };
+            let is_absent = is_overdue(member.called, patience);
+            if has_failed {
+                if member.is_present != Some(false) {
+                    member.shunned_until = now + SHUNNED;
+                }
+                (member.asked.1, member.gathered) = (None, None);
+            }
+            if is_absent {
+                (member.is_present, member.listed) = (Some(false), None);
+            }
+            match member.is_present {
+                Some(true) => _ = attendance.present.insert(id),
+                None => _ = attendance.unknown.insert(id),
+                Some(false) => _ = self.stirs.entry(id).or_default(),
+            }
+            self.members.insert(id, member);
+        }
+        self.stirs
+            .retain(|id, _| self.members.get(id).is_some_and(|it| it.is_present == Some(false)));
+        Some(attendance)
+    }
+
+    pub fn call(
+        &mut self,
+        node: &Node,
+        now: Micros,
+        dead: BTreeSet<MemberId>,
+        has_judged_all: bool,
+        out: &mut Outbox,
+    ) {
+        let is_sure = has_judged_all && !self.members.is_empty();
+        self.speaker.set(now, is_sure.then(|| dead.clone()));
+        let mut called = BTreeMap::from_iter(node.durable.voters().iter().map(|id| (*id, None)));
+        let (serving, waiting) =
+            (node.members_that_are(Conduct::Serving), node.members_that_are(Conduct::Waiting));
+        for region in by_region(node, self.members.keys().copied()).into_values() {
+            for group in region.chunks(GROUP) {
+                let may_serve = |id: &MemberId| serving.contains(id) && !dead.contains(id);
+                let gatherers = self.choose_gatherers(now, group, may_serve);
+                if gatherers.is_empty() {
+                    continue;
+                }
+                for id in group {
+                    let member = self.members.get_mut(id).expect("the group is made of these");
+                    member.called.get_or_insert(now);
+                    let may_answer =
+                        |is_present| is_present || !dead.contains(id) && !waiting.contains(id);
+                    if gatherers.contains(id) {
+                        member.asked = (Some(now), member.asked.1.or(Some(now)));
+                        self.stirs.entry(*id).and_modify(|stirs| *stirs = false);
+                        called.insert(*id, Some((group[0], group[group.len() - 1])));
+                    } else if member.listed.is_none() && member.is_present.is_some_and(may_answer) {
+                        called.entry(*id).or_default();
+                    }
+                }
+            }
+        }
+        for (id, group) in called {
+            out.push((id, Message::Call { sent: now, word: self.speaker.word_for(id), group }));
+        }
+    }
+
+    /// Nobody, if no call is due. All voters prefer the same member, and keep the last until that answers.
+    fn choose_gatherers(
+        &self,
+        now: Micros,
+        group: &[MemberId],
+        may_serve: impl Fn(&MemberId) -> bool,
+    ) -> Vec<MemberId> {
+        let rank = |id: &MemberId| {
+            let member = &self.members[id];
+            let is_absent = !member.is_present.unwrap_or_else(|| may_serve(id));
+            let turn = match is_absent {
+                true => (self.stirs.get(id) != Some(&true), member.asked.0),
+                false => (now < member.shunned_until, None),
+            };
+            (is_absent, turn, *id)
+        };
+        let tried =
+            group.iter().filter_map(|id| Some((self.members[id].gathered?, Reverse(rank(id)))));
+        let last = tried.max().map(|(_, Reverse((.., id)))| id);
+        let asked_at = group.iter().filter_map(|id| self.members[id].asked.0).max();
+        let is_due = asked_at.is_none_or(|at| now >= at + PERIOD)
+            || last.is_some_and(|id| {
+                let Member { asked, is_thin, .. } = self.members[&id];
+                self.speaker.has_news_for(id) || asked.1.is_some() && !is_thin
+            });
+        let best = group.iter().copied().min_by_key(rank);
+        if is_due { last.into_iter().chain(best).collect() } else { Vec::new() }
+    }
+
+    pub fn on_heard(&mut self, member: MemberId) {
+        self.stirs.entry(member).and_modify(|stirs| *stirs = true);
+    }
+
+    pub fn on_here(
+        &mut self,
+        now: Micros,
+        from: MemberId,
+        (sent, holds): (Micros, u64),
+        present: &[MemberId],
+        has_thin_link: bool,
+    ) {
+        self.speaker.on_answer(now, from, holds);
+        let voter = self.voters.entry(from).or_default();
+        *voter = (sent.max(voter.0), has_thin_link);
+        let Some(sender) = self.members.get_mut(&from) else { return };
+        sender.attend(sent);
+        if present.is_empty() {
+            return;
+        }
+        sender.gathered = sender.gathered.max(Some(sent));
+        sender.asked.1.take_if(|at| *at <= sent);
+        for id in std::mem::replace(&mut sender.named, present.to_vec()) {
+            let dropped = self
+                .members
+                .get_mut(&id)
+                .filter(|it| it.listed == Some(from) && !present.contains(&id));
+            dropped.into_iter().for_each(|it| (it.is_present, it.listed) = (Some(false), None));
+        }
+        for id in present {
+            if let Some(member) = self.members.get_mut(id) {
+                member.attend(sent);
+                (member.listed, member.is_thin) = (Some(from), has_thin_link);
+            }
+        }
+    }
+}

@@ -60,7 +60,7 @@ impl Engine {
         self.node.overlay.heard(steady, from);
         self.leaving.on_heard(member);
         self.surveyor.on_frame(&self.consensus, steady, from, member);
-        self.liveness.roll.on_heard(member);
+        self.liveness.roll.on_heard(steady, member);
         self.on_message(now, (from, member), message);
     }
 

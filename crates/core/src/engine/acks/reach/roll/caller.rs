@@ -19,6 +19,8 @@ use crate::wire::roll::Message;
 const DOUBT: Micros = 2500 * MILLI;
 /// Long enough to dial a gatherer across the world, and for that to call its group.
 const FIRST_PATIENCE: Micros = 2500 * MILLI;
+/// A link that brings nothing for this long is not full but cut.
+const TRICKLE: Micros = 1200 * MILLI;
 /// How long a member that has failed as a gatherer is passed over.
 const SHUNNED: Micros = 300 * SECOND;
 
@@ -36,8 +38,6 @@ pub struct Caller {
     voters: BTreeMap<MemberId, (Micros, bool)>,
     /// It is empty while this voter leaves the roll to the others.
     members: BTreeMap<MemberId, Member>,
-    /// The absent, and whether a frame has come from each since it was last called.
-    stirs: BTreeMap<MemberId, bool>,
     speaker: Speaker,
 }
 
@@ -58,6 +58,8 @@ struct Member {
     /// Whom it then named.
     named: Vec<MemberId>,
     shunned_until: Micros,
+    /// When a frame of any kind last came from it.
+    heard: Option<Micros>,
 }
 
 impl Member {
@@ -78,19 +80,16 @@ impl Caller {
         let mut known = std::mem::take(&mut self.members);
         let is_spared = node.overlay.has_thin_link(now)
             && self.voters.values().any(|(at, is_thin)| !is_thin && now < at + DOUBT);
-        let Some(&as_of) = as_of.filter(|_| !is_spared) else {
-            self.stirs.clear();
-            return None;
-        };
+        let as_of = *as_of.filter(|_| !is_spared)?;
+        let heard = known.iter().filter(|it| it.1.heard.is_some_and(|at| now < at + TRICKLE));
+        let heard = BTreeSet::from_iter(heard.map(|(id, _)| *id));
         let mut attendance = Attendance::default();
         for (id, it) in node.durable.members() {
             let mut member = known.remove(&id).unwrap_or_default();
+            let is_queued = member.listed.is_some_and(|by| heard.contains(&by))
+                && (member.is_thin || node.overlay.is_link_full(&it.member_info.region));
             let is_overdue = |since: Option<Micros>, patience| {
-                let is_thin =
-                    || member.is_thin || node.overlay.is_link_full(&it.member_info.region);
-                since.is_some_and(|at| {
-                    as_of >= at + patience && (as_of >= at + EXCUSE || !is_thin())
-                })
+                since.is_some_and(|at| as_of >= at + if is_queued { EXCUSE } else { patience })
             };
             let is_tried = member.gathered.is_some();
             let has_failed =
@@ -109,12 +108,10 @@ impl Caller {
             match member.is_present {
                 Some(true) => _ = attendance.present.insert(id),
                 None => _ = attendance.unknown.insert(id),
-                Some(false) => _ = self.stirs.entry(id).or_default(),
+                Some(false) => {}
             }
             self.members.insert(id, member);
         }
-        self.stirs
-            .retain(|id, _| self.members.get(id).is_some_and(|it| it.is_present == Some(false)));
         Some(attendance)
     }
 
@@ -145,7 +142,6 @@ impl Caller {
                         |is_present| is_present || !dead.contains(id) && !waiting.contains(id);
                     if gatherers.contains(id) {
                         member.asked = (Some(now), member.asked.1.or(Some(now)));
-                        self.stirs.entry(*id).and_modify(|stirs| *stirs = false);
                         called.insert(*id, Some((group[0], group[group.len() - 1])));
                     } else if member.listed.is_none() && member.is_present.is_some_and(may_answer) {
                         called.entry(*id).or_default();
@@ -169,7 +165,7 @@ impl Caller {
             let member = &self.members[id];
             let is_absent = !member.is_present.unwrap_or_else(|| may_serve(id));
             let turn = match is_absent {
-                true => (self.stirs.get(id) != Some(&true), member.asked.0),
+                true => (member.heard <= member.asked.0, member.asked.0),
                 false => (now < member.shunned_until, None),
             };
             (is_absent, turn, *id)
@@ -187,8 +183,8 @@ impl Caller {
         if is_due { last.into_iter().chain(best).collect() } else { Vec::new() }
     }
 
-    pub fn on_heard(&mut self, member: MemberId) {
-        self.stirs.entry(member).and_modify(|stirs| *stirs = true);
+    pub fn on_heard(&mut self, now: Micros, member: MemberId) {
+        self.members.entry(member).and_modify(|it| it.heard = Some(now));
     }
 
     pub fn on_here(

@@ -77,8 +77,8 @@ impl Roll {
     }
 
     /// A frame of any kind has come from this member.
-    pub fn on_heard(&mut self, member: MemberId) {
-        self.caller.on_heard(member);
+    pub fn on_heard(&mut self, now: Micros, member: MemberId) {
+        self.caller.on_heard(now, member);
     }
 
     pub fn on_message(&mut self, node: &mut Node, now: Micros, from: MemberId, message: Message) {

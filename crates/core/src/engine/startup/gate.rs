@@ -165,9 +165,13 @@ impl Gate {
         }
     }
 
+    pub fn knows_many(&self) -> bool {
+        self.others > FEW
+    }
+
     /// Whether the fleet is large, and one of its voters has answered as a witness.
     pub fn has_heard_a_voter_of_many(&self, held: &FleetState) -> bool {
-        self.others > FEW && self.voters(held).any(|(id, _)| self.witness_for(id, held).is_some())
+        self.knows_many() && self.voters(held).any(|(id, _)| self.witness_for(id, held).is_some())
     }
 
     pub fn has_enough_opinions(&self) -> bool {
@@ -176,7 +180,7 @@ impl Gate {
 
     fn has_room_for(&self, standing: Standing) -> bool {
         let is_spare = |it: &&Target| !it.is_witness && it.latest.standing != Standing::Ready;
-        let most = if self.others <= FEW { FEW } else { ENOUGH_OPINIONS };
+        let most = if self.knows_many() { ENOUGH_OPINIONS } else { FEW };
         !self.has_enough_opinions()
             && (standing == Standing::Ready
                 || self.takes_everyone

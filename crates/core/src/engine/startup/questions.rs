@@ -19,6 +19,7 @@ const MAX_PAUSE: Micros = 5 * SECOND;
 const MAX_TIMEOUT: Micros = 20 * SECOND;
 /// A question that found no connection has cost no vector.
 const MAX_PAUSE_AFTER_REFUSAL: Micros = SECOND;
+const ROUNDS_WITHOUT_SEEDS: u32 = 3;
 /// How many of the nearest peers are asked, since catching up is cheapest from those.
 const NEAREST_ASKED: usize = 2;
 /// How many of the peers that have answered are asked again in one round.
@@ -214,7 +215,11 @@ impl Starter<'_> {
         } else if !gate.is_some_and(|it| it.has_enough_opinions()) {
             let members = node.durable.members().map(|(_, it)| it.member_info.address);
             peers.extend(node.rng.choice(Vec::from_iter(members)));
-            peers.extend(node.rng.choice(&self.startup.seeds.addresses));
+            // All have the same few seeds, so a large fleet's members first give their other peers time.
+            let is_early = self.startup.questions.rounds.count <= ROUNDS_WITHOUT_SEEDS;
+            if !(is_early && gate.is_some_and(|it| it.knows_many())) {
+                peers.extend(node.rng.choice(&self.startup.seeds.addresses));
+            }
         }
         peers
     }

@@ -203,11 +203,13 @@ impl Starter<'_> {
     }
 
     /// Liveness is not known yet, so it tries a little of everything, until enough running peers have answered.
-    /// One of a large fleet that is in touch with the voters has no need to.
+    /// A member of a large fleet that is in touch with the voters has no need to. But nothing is pushed to a
+    /// newcomer, which learns of later decrees only by asking.
     fn strangers(&mut self, now: Micros, neighbour: Option<Address>) -> Vec<Address> {
         self.node.refresh_nearest(now);
         let (node, gate) = (&mut *self.node, self.startup.gate.as_ref());
-        let is_led_by_voters = gate.is_some_and(|it| it.has_heard_a_voter_of_many(&node.durable));
+        let is_led_by_voters = self.startup.is_member
+            && gate.is_some_and(|it| it.has_heard_a_voter_of_many(&node.durable));
         let mut peers = Vec::from_iter(node.nearest.iter().take(NEAREST_ASKED).copied());
         peers.extend(neighbour);
         if is_led_by_voters {

@@ -3,7 +3,10 @@
 use std::collections::VecDeque;
 
 use meshrow_core::consensus::Refusal;
+use meshrow_core::control::Control;
 use meshrow_core::ids::{HlcTimestamp, MILLI, MemberId, Micros, SECOND};
+use meshrow_core::txn::Txn;
+use meshrow_core::wire::Message;
 use meshrow_sim::network::Host;
 use meshrow_sim::verdict::Check;
 use meshrow_sim::world::Statement::{Delete, Upsert};
@@ -98,7 +101,14 @@ fn a_notice_that_no_peer_got_is_called_off_after_a_restart() {
         world.leave(2);
         world.just_until(|it| it.disk(2).fleet_state.is_leaving(member))?;
         world.kill(2);
+        // A peer could otherwise pull the notice while the node is starting.
+        world.loses = Some(|message| {
+            let Message::Pulled(pulled) = message else { return false };
+            let mut txns = pulled.fragments.iter().flat_map(|it| Txn::decode(it.data.clone()));
+            txns.any(|txn| matches!(txn.control(), Some(Control::Notice { .. })))
+        });
         world.start(2)?;
+        world.loses = None;
         world.until("it stays", |it| !it.disk(2).fleet_state.is_leaving(member))?;
         world.commit(2, Upsert(1, 1))?;
         world.prune(0)?;

@@ -186,10 +186,15 @@ fn known_issue_a_claim_that_updates_a_row_of_a_large_write_stalls_its_term() {
         time_claim(world, 0)?;
         let heavy = leader(world, 0);
         let slow = [(heavy + 1) % 3, (heavy + 2) % 3];
-        behind_a_large_write(world, &slow, heavy)?;
-        let times = (0..20).map(|_| time_claim(world, slow[0])).collect::<Outcome<Vec<_>>>()?;
-        assert!(times.iter().any(|it| it.is_none_or(|it| it > SECOND)), "{times:?}");
-        Ok(())
+        // One time in eight, claims delete all three rows before any updates one.
+        for _ in 0..4 {
+            behind_a_large_write(world, &slow, heavy)?;
+            let times = (0..20).map(|_| time_claim(world, slow[0])).collect::<Outcome<Vec<_>>>()?;
+            if times.iter().any(|it| it.is_none_or(|it| it > SECOND)) {
+                return Ok(());
+            }
+        }
+        panic!("no claim stalled");
     });
 }
 

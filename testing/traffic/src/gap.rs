@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 pub const SPAN: Micros = 3 * 3600 * SECOND;
 /// The rows of each of a gap's transactions. Those of real size would not fit in memory.
 pub const ROWS_PER_TXN: u64 = 100;
+pub const USUAL_ROWS_PER_TXN: u64 = 5;
 const FILE_BYTES_PER_ROW: f64 = 215.0;
 /// The log is cut back to a quarter of the file, within these bounds.
 const LOG_BYTES: (u64, u64) = (64 << 20, 1 << 30);
@@ -23,6 +24,12 @@ pub struct CatchUp {
     /// Sides of a split
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(2..))]
     pub sides: u8,
+    /// How many regions an outage cuts off together
+    #[arg(long, default_value_t = 1)]
+    pub away_regions: usize,
+    /// How long it lasts
+    #[arg(long, default_value_t = 35)]
+    pub away_secs: u64,
     /// The size of the large transaction
     #[arg(long, default_value_t = 10)]
     pub large_mb: u32,
@@ -55,6 +62,8 @@ impl Default for CatchUp {
 pub struct Gap {
     pub effects: Bytes,
     pub txns: Vec<u64>,
+    pub rows_per_txn: u64,
+    pub span: Micros,
 }
 
 /// The bytes of an image of so many changes. It grows more slowly than they do, since hot rows change

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{RwLock, RwLockReadGuard};
+use std::sync::{OnceLock, RwLock, RwLockReadGuard};
 
 use meshrow_core::author::Author;
 use meshrow_core::control::{Control, MemberInfo};
@@ -13,7 +13,7 @@ use meshrow_core::transfer::ImageId;
 use meshrow_core::txn::Txn;
 
 use super::node::Node;
-use super::scenario::Script;
+use super::scenario::{Scenario, Script};
 use super::snapshots::{self, Size};
 use super::{World, gap};
 
@@ -59,6 +59,9 @@ pub struct History {
     pub apart: Vec<FleetState>,
     /// Each origin's last transaction of the gap.
     gap_ends: Vec<TxnId>,
+    /// The same of those that there were when the sides met.
+    at_turn: OnceLock<Vec<TxnId>>,
+    rows_per_txn: u64,
     /// Whether each side's logs reach back to the gap's start.
     is_logged: Vec<bool>,
     founded: FleetState,
@@ -70,12 +73,13 @@ impl History {
     pub fn new(script: &Script) -> Self {
         let nodes = script.place_of.len();
         let origins = (0..2 * nodes).map(|_| RwLock::default()).collect();
-        let (apart, gap_ends, is_logged, founded, images) = Default::default();
-        let mut history = Self { apart, gap_ends, is_logged, founded, origins, images };
+        let (apart, gap_ends, at_turn, is_logged, founded, images) = Default::default();
+        let rows_per_txn = script.gap.rows_per_txn;
+        let mut history =
+            Self { apart, gap_ends, at_turn, rows_per_txn, is_logged, founded, origins, images };
         let author = |node| Author::new(origin(node, false));
-        let age = if script.gap.txns.is_empty() { 0 } else { gap::SPAN };
         history.found(author(0).found(
-            EPOCH - SECOND - age,
+            EPOCH - SECOND - script.gap.span,
             FleetId(1),
             member(0),
             member_info(script, 0),
@@ -98,7 +102,8 @@ impl History {
         for (node, count) in counts.filter(|it| script.side_of(it.0) == side && it.1 > 0) {
             let origin = origin(node, false);
             for step in 0..count {
-                let time = EPOCH - gap::SPAN + gap::SPAN * step / count + node as Micros;
+                let time =
+                    EPOCH - script.gap.span + script.gap.span * step / count + node as Micros;
                 let id = TxnId { origin, version: held.version(origin) + 1 };
                 let txn = Txn::of_rows(id, time, Vec::new(), script.gap.effects.clone());
                 held.apply(&txn);
@@ -107,13 +112,24 @@ impl History {
             self.gap_ends.push(TxnId { origin, version: held.version(origin) });
             txns += count;
         }
-        let file_bytes = gap::file_bytes(script.setup.rows, txns * gap::ROWS_PER_TXN);
+        let file_bytes = gap::file_bytes(script.setup.rows, txns * script.gap.rows_per_txn);
         self.is_logged.push(txns * script.gap.effects.len() as u64 <= gap::log_bytes(file_bytes));
         self.apart.push(held);
     }
 
-    pub fn is_gap_in(&self, held: &FleetState) -> bool {
-        self.gap_ends.iter().all(|end| held.contains(*end))
+    /// Call it when the sides meet.
+    pub fn end_gap(&self) {
+        self.at_turn.get_or_init(|| {
+            let last = |origin| self.log(OriginId(SCATTER.wrapping_mul(origin))).last().cloned();
+            (0..self.origins.len() as u64).filter_map(last).map(|entry| entry.0.id()).collect()
+        });
+    }
+
+    /// Whether a node holds all that was written before that.
+    pub fn is_gap_in(&self, held: &FleetState, script: &Script) -> bool {
+        let is_written_live = script.setup.scenario == Scenario::Outage;
+        let ends = if is_written_live { self.at_turn.get() } else { Some(&self.gap_ends) };
+        ends.is_some_and(|ends| ends.iter().all(|end| held.contains(*end)))
     }
 
     /// How many of the gap's row changes a node holds.
@@ -121,7 +137,7 @@ impl History {
         let txns = |end: &TxnId| {
             held.version(end.origin).min(end.version) - self.founded.version(end.origin)
         };
-        self.gap_ends.iter().map(txns).sum::<u64>() * gap::ROWS_PER_TXN
+        self.gap_ends.iter().map(txns).sum::<u64>() * self.rows_per_txn
     }
 
     /// The row changes that `held` has beyond `base`.
@@ -226,6 +242,6 @@ impl History {
 }
 
 fn rows_of((txn, write): &Entry, script: &Script) -> u64 {
-    let of_gap = if txn.control().is_none() { gap::ROWS_PER_TXN } else { 0 };
+    let of_gap = if txn.control().is_none() { script.gap.rows_per_txn } else { 0 };
     write.map_or(of_gap, |write| script.writes[write].rows)
 }

@@ -44,6 +44,9 @@ pub fn run(setup: &Setup) -> Report {
         (0..script.places()).into_par_iter().map(|place| Place::new(place, &world)).collect();
     let step: Micros = script.shortest_crossing();
     while now < script.end() {
+        if now >= script.turn() {
+            world.history.end_gap();
+        }
         now += step;
         places.par_iter_mut().for_each(|place| place.run_until(now - 1, &world));
         for from in 0..places.len() {

@@ -137,7 +137,7 @@ impl Node {
     pub fn note_progress(&mut self, now: Micros, world: &World) {
         if self.tally.caught_up_at.is_none()
             && self.engine.state() == State::Ready
-            && world.history.is_gap_in(self.engine.fleet_state())
+            && world.history.is_gap_in(self.engine.fleet_state(), &world.script)
         {
             self.tally.caught_up_at = Some(now);
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use workload::{Burst, ChangeKind, Dataset, Host, RowChange, WriteConfig, WriteKind, Writes};
 
 use super::bad_links::BadLinks;
-use super::gap::{CatchUp, Gap, ROWS_PER_TXN};
+use super::gap::{CatchUp, Gap, ROWS_PER_TXN, SPAN, USUAL_ROWS_PER_TXN};
 
 /// Writes begin here, once nodes have met.
 const FIRST_WRITE: Micros = SECOND;
@@ -88,6 +88,8 @@ pub enum Scenario {
     Region,
     /// The fleet's --sides meet after each making its share of --gap
     Split,
+    /// The last --away-regions come back after --away-secs, in which every node made its usual writes
+    Outage,
 }
 
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
@@ -218,7 +220,7 @@ impl Script {
     /// How many sides are apart when the run begins.
     pub fn sides(&self) -> usize {
         match self.setup.scenario {
-            Scenario::Behind | Scenario::Region => 2,
+            Scenario::Behind | Scenario::Region | Scenario::Outage => 2,
             Scenario::Split => self.setup.catch_up.sides.into(),
             _ => 1,
         }
@@ -228,6 +230,9 @@ impl Script {
         match self.setup.scenario {
             Scenario::Behind => usize::from(self.ailments[node].1 != NEVER),
             Scenario::Region => usize::from(self.place_of[node] + 1 == self.places()),
+            Scenario::Outage => {
+                usize::from(self.place_of[node] + self.setup.catch_up.away_regions >= self.places())
+            }
             _ => self.place_of[node] * self.sides() / self.places(),
         }
     }
@@ -312,7 +317,7 @@ impl Script {
                 Scenario::Triangle => now >= since && a + b == 1,
                 Scenario::Chain => now >= FIRST_WRITE && a.abs_diff(b) > 1,
                 Scenario::Partition => (since..since + 5 * SECOND).contains(&now) && a % 2 != b % 2,
-                Scenario::Region | Scenario::Split => {
+                Scenario::Region | Scenario::Split | Scenario::Outage => {
                     now < since && self.side_of(from) != self.side_of(to)
                 }
                 _ => self.is_partly_cut(from, to, now),
@@ -363,12 +368,35 @@ impl Script {
         if self.sides() == 1 {
             return Gap::default();
         }
+        if self.setup.scenario == Scenario::Outage {
+            return self.draw_outage();
+        }
         let (data, config) = (self.dataset(), WriteConfig::new(self.setup.seed, 6000.0));
         let changes = Writes::new(&data, config).flat_map(|write| write.changes(&data));
         let effects = rows::encode(changes.take(ROWS_PER_TXN as usize).map(effect)).into();
         let ran = || (0..self.place_of.len()).map(|node| u64::from(self.ails(node, 0).is_none()));
         let each = self.setup.catch_up.gap / ROWS_PER_TXN / ran().sum::<u64>();
-        Gap { effects, txns: ran().map(|ran| ran * each).collect() }
+        let txns = ran().map(|ran| ran * each).collect();
+        Gap { effects, txns, rows_per_txn: ROWS_PER_TXN, span: SPAN }
+    }
+
+    /// The part of an outage that lies before the run. It is short enough for transactions of the usual size.
+    fn draw_outage(&self) -> Gap {
+        let Setup { seed, rate, catch_up, .. } = &self.setup;
+        let span = (catch_up.away_secs * SECOND).saturating_sub(self.turn() - FIRST_WRITE);
+        let (data, mut rows) = (self.dataset(), vec![0; self.place_of.len()]);
+        let writes = || Writes::new(&data, WriteConfig::new(*seed, (*rate).into()));
+        for write in writes().take_while(|write| write.due < Duration::from_micros(span)) {
+            rows[write.node] += write.rows() as u64;
+        }
+        // The size of a row differs with its table, so this takes the transaction of the mean size.
+        let changes = Vec::from_iter(writes().flat_map(|it| it.changes(&data)).take(5000));
+        let lots = changes.chunks(USUAL_ROWS_PER_TXN as usize);
+        let lots = Vec::from_iter(lots.map(|lot| rows::encode(lot.iter().cloned().map(effect))));
+        let mean = lots.iter().map(Vec::len).sum::<usize>() / lots.len();
+        let effects = lots.into_iter().min_by_key(|it| it.len().abs_diff(mean)).unwrap_or_default();
+        let txns = rows.into_iter().map(|rows| rows / USUAL_ROWS_PER_TXN).collect();
+        Gap { effects: effects.into(), txns, rows_per_txn: USUAL_ROWS_PER_TXN, span }
     }
 
     fn dataset(&self) -> Dataset {

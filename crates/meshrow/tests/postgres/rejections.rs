@@ -275,20 +275,28 @@ fn known_issue_that_greatest_compares_a_views_times_among_text_as_text() {
 }
 
 #[test]
-fn known_issue_that_a_unique_bytea_column_takes_text_beside_the_same_bytes() {
+fn a_unique_bytea_column_refuses_text_so_that_no_bytes_have_two_owners() {
     let (_cluster, mut client) = start();
     for sql in [
-        "CREATE TABLE keys (owner text PRIMARY KEY, hash bytea UNIQUE)
+        "CREATE TABLE keys (owner bytea PRIMARY KEY, hash bytea UNIQUE, note bytea)
          WITH (consistency = 'linearizable')",
         "INSERT INTO keys VALUES ('ann', 'abc')",
         "SET meshrow.dialect = sqlite",
-        "INSERT INTO keys VALUES ('bob', 'abc')",
-        "RESET meshrow.dialect",
+        "INSERT INTO keys VALUES (x'01', NULL, 'text'), (x'02', CAST('abd' AS BLOB), NULL)",
     ] {
         client.simple(sql).unwrap();
     }
-    check(&mut client, &[("SELECT hash FROM keys WHERE owner = 'ann'", r"\\x616263")]);
-    check(&mut client, &[("SELECT hash FROM keys WHERE owner = 'bob'", r"\\x616263")]);
+    for sql in [
+        "INSERT INTO keys VALUES (x'03', 'abc', NULL)",
+        "INSERT OR IGNORE INTO keys VALUES (x'03', '123', NULL)",
+        "INSERT INTO keys VALUES ('ann', NULL, NULL)",
+        "UPDATE keys SET hash = 'abc' WHERE owner = x'01'",
+    ] {
+        let error = format!("{:?}", client.simple(sql).err());
+        assert!(error.contains("takes only blobs"), "{sql}: {error}");
+    }
+    client.simple("RESET meshrow.dialect").unwrap();
+    check(&mut client, &[("SELECT count(*), count(hash) FROM keys", "3|2")]);
 }
 
 #[test]

@@ -34,7 +34,9 @@ A keyed write's retry succeeds as soon as its node holds the replay. That replac
 
 At first the hash named only the stamps. A sound copy of the same writes then had the same hash, and left its list as replayed, though only it surely had the right values. The hash now differs.
 
-So the sound copy can be replayed after the damaged one. A plain replay skips it, since its rows have changed. A replay writes values and runs no statement, so a forced one leaves its rows as it would have without the first. Refusing it would keep the damage for good. This is a trade-off.
+So the sound copy can be replayed after the damaged one. A plain replay skips it, since its rows have changed. A forced one writes what nothing has overwritten since the first, which it finds in the log by a second name for each damaged write. Refusing it would keep the damage for good, and writing every cell [undid later writes](bugs/second_replay_overwrites_later_writes.md).
+
+One span for each origin would have been smaller than one for each write. But it would also cover the writes that the damaged copy had lost altogether, and a node that cannot tell what has changed since could then never replay those.
 
 ## Replays of 0.5.0
 
@@ -45,6 +47,6 @@ Those have a key and are not in the record, since some nodes would have applied 
 - A plain replay also skips a transaction that updates a row which is not there, or inserts one that a replayed transaction deleted without its node seeing that, if an earlier run of `replay` changed the row.
 - It leaves out an insert that had lost to another stranded transaction's delete, and replays the rest of that transaction.
 - The name of a table or column that was dropped before the write was stranded is not known. `--force` then replays the rest of the transaction, and says so.
-- Transactions that were read from a file and not from the log are whole only together. If the list has any, all of it is replayed or skipped as one. Such a copy does not stand for another node's sound one.
+- Transactions that were read from a file and not from the log are whole only together. If the list has any, all of it is replayed or skipped as one, except for a damaged file's rows that a table refuses. Such a copy does not stand for another node's sound one.
 - If two nodes replay or discard at the same moment, one waits for the other.
 - A replay can be stranded in its turn. If only some of its writes have been replayed or discarded since, even `--force` skips it. The operator must make the rest by hand, and discard it.

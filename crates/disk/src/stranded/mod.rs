@@ -39,7 +39,7 @@ pub use self::descent::Descent;
 pub use self::differences::keep_differences;
 pub use self::earlier::{disown, infer_basis};
 pub use self::replay::Replay;
-use self::replay::record;
+use self::replay::{record, remains};
 use crate::recovery::set_aside;
 use crate::snapshot::Context;
 use crate::threads::shared::Shared;
@@ -105,6 +105,7 @@ fn open(path: &Path) -> Result<Connection, Error> {
         conn.execute_batch("ALTER TABLE effects ADD COLUMN crc INTEGER").map_err(plain)?;
     }
     conn.execute_batch(retries::SCHEMA).map_err(plain)?;
+    conn.execute_batch(remains::SCHEMA).map_err(plain)?;
     bases::prepare(&mut conn).map_err(plain)?;
     Ok(conn)
 }
@@ -436,7 +437,8 @@ impl<'a> Stranded<'a> {
                 let mut settle = txn.prepare_cached("REPLACE INTO settled VALUES (?, ?, ?)")?;
                 settle.execute((time, origin, fate == Fate::Discarded))?;
             }
-            for table in ["effects", "whole", "keyless"] {
+            remains::forget(&txn, *stamp, fate == Fate::Replayed)?;
+            for table in ["whole", "keyless"] {
                 let sql = format!("DELETE FROM {table} WHERE time = ? AND origin = ?");
                 txn.prepare_cached(&sql)?.execute(columns(*stamp))?;
             }

@@ -1,8 +1,10 @@
 //! Writes stranded transactions again, each as one new transaction.
 
 mod leases;
+mod mending;
 pub(super) mod record;
 pub(crate) mod released;
+pub(super) mod remains;
 pub(super) mod seen;
 
 use std::collections::HashSet;
@@ -23,12 +25,14 @@ use parking_lot::Mutex;
 use rusqlite::Row;
 
 use self::leases::{Bearing, MAY_BE_A_SWEEP, Swept};
+use self::mending::Mending;
+use self::remains::{Left, Refusals};
 use self::seen::Seen;
 use super::bases::{self, Bases};
 use super::basis::{Fitted, Fitter, Source};
 use super::earlier::before_renames;
 use super::retries::{MAY_BE_RETRIED, may_be_retried};
-use super::rivals::Rivals;
+use super::rivals::{Rivals, for_each_row, row_in};
 use super::{Fate, LISTED, Stranded, columns, plain, stamp_of, stamps};
 use crate::writer::command::{Glance, Look};
 use crate::writer::queue::{Terms, Work};
@@ -41,6 +45,7 @@ const JUST_DROPPED: &str = "a table or column that it changed was dropped during
 const OUT_OF_TURN: &str = "it came to the writer before an earlier one";
 const REPLAYED: &str = "it has been replayed";
 const PART_SETTLED: &str = "it replays writes of which some have since been replayed or discarded";
+const REFUSED: &str = "the fleet's table refuses it";
 const FOLLOWS: &str = "it changes a row of an earlier transaction that was skipped";
 
 /// A stranded transaction on its way to the writer.
@@ -71,6 +76,12 @@ pub struct Replay {
     turn: Option<(usize, Arc<AtomicUsize>)>,
     /// `None` if it is forced.
     rivals: Option<Arc<Mutex<Rivals>>>,
+    /// Only if it is forced, and a damaged copy of some of the list has been replayed.
+    mending: Option<Arc<Mutex<Mending>>>,
+    /// It adds the row that a table refuses.
+    refusals: Arc<Mutex<Refusals>>,
+    /// The effects that it lacks, since a table has refused their rows.
+    left: Vec<Left>,
 }
 
 impl Replay {
@@ -102,13 +113,15 @@ impl Replay {
         let why = match self.objection(db)? {
             Some(why) => why,
             None => {
-                let (rows, is_unchecked) = (self.rows, self.is_unchecked);
+                let (rows, is_unchecked) = (self.rows.clone(), self.is_unchecked);
                 match db.adopt_local(Local { rows, is_unchecked, ..Local::default() }, stamp) {
                     Err(meshrow_store::Error::Unappliable(why)) => {
-                        format!("the fleet's table refuses it: {why}")
+                        self.note_refusal(db, &why)?;
+                        format!("{REFUSED}: {why}")
                     }
                     outcome => {
                         self.rivals.inspect(|it| it.lock().note_replay(stamp, self.written));
+                        self.mending.inspect(|it| it.lock().note_replay(stamp));
                         return Ok(outcome);
                     }
                 }
@@ -116,6 +129,17 @@ impl Replay {
         };
         self.skipped.lock().extend(self.touched);
         Ok(Err(meshrow_store::Error::Client(ApiError::new(Code::Conflict, why))))
+    }
+
+    fn note_refusal(&self, db: &mut Database, why: &str) -> Result<(), Error> {
+        let (refused, mut at) = (db.take_refused_effect(), 0);
+        for_each_row(db.catalog(), &self.rows, |row, _| {
+            if refused == Some(at) {
+                self.refusals.lock().insert(row, why.into());
+            }
+            at += 1;
+            Ok(())
+        })
     }
 
     fn objection(&mut self, db: &mut Database) -> Result<Option<String>, Error> {
@@ -134,11 +158,12 @@ impl Replay {
                 return Ok(Some(meshrow_store::only_the_leader_writes(&it.name).error));
             }
         }
-        let of_rivals = match &self.rivals {
-            Some(rivals) => {
+        let of_rivals = match (&self.rivals, &self.mending) {
+            (Some(rivals), _) => {
                 rivals.lock().objection(db, (self.written, &mut self.rows), &self.firsts)?
             }
-            None => None,
+            (None, Some(mending)) => mending.lock().trim(db, (self.written, &mut self.rows))?,
+            (None, None) => None,
         };
         let skipped = self.skipped.lock();
         let follows = self.touched.iter().any(|row| skipped.contains(row));
@@ -150,6 +175,7 @@ impl Stranded<'_> {
     /// Writes each again, oldest first. The fleet state keeps a crash from making any count
     /// twice. Without `force`, one that might undo what the fleet has done stays in the list.
     /// So does, even with it, one that does not fit the fleet's tables, and any that builds on that.
+    /// Of what was read from a damaged file, only the rows that a table refuses stay.
     pub fn replay(
         self,
         force: bool,
@@ -177,43 +203,70 @@ impl Stranded<'_> {
         let swept = self.swept(&all, &fitter, &bases)?;
         let rivals = (!force).then(|| self.rivals(catalog.clone(), &fleet_state)).transpose()?;
         let rivals = rivals.map(|it| Arc::new(Mutex::new(it)));
+        let mending = self.mending(&all, (&fitter, &catalog), &bases)?;
+        let mending = mending.map(|it| Arc::new(Mutex::new(it)));
         let (mut outcome, skipped) = (StrandedOutcome::default(), Arc::default());
+        let refusals = Arc::<Mutex<Refusals>>::default();
         while units.peek().is_some() {
-            if let Some(rivals) = &rivals {
+            if rivals.is_some() || mending.is_some() {
                 let Glance { log, end, fleet_state, .. } = self.shared.ask(Look)?;
-                rivals.lock().read(&log, end, &fleet_state)?;
+                rivals.iter().try_for_each(|it| it.lock().read(&log, end, &fleet_state))?;
+                mending.iter().try_for_each(|it| it.lock().read(&log, end, &fleet_state))?;
             }
             let submit = |unit: &[HlcTimestamp], turn| {
-                let (rivals, skipped) = (rivals.clone(), Arc::clone(&skipped));
                 let (spans, carried) = self.names_of(unit, are_joined, given_up).map_err(plain)?;
-                let rows = self.rows(unit, &fitter, &bases, &swept)?;
-                let replay =
-                    Replay { spans, carried, is_joined: are_joined, rivals, skipped, turn, ..rows };
-                Ok::<_, ApiError>((replay.rows.len(), replay.is_partial, self.submit(replay)?))
+                let mut replay = Replay {
+                    spans,
+                    carried,
+                    is_joined: are_joined,
+                    rivals: rivals.clone(),
+                    mending: mending.clone(),
+                    turn,
+                    ..Replay::default()
+                };
+                // A joined list is the only unit, and may be tried again.
+                match are_joined {
+                    true => replay.refusals = Arc::clone(&refusals),
+                    false => replay.skipped = Arc::clone(&skipped),
+                }
+                let mut replay = self.with_rows(replay, unit, &fitter, &bases, &swept)?;
+                let left = std::mem::take(&mut replay.left);
+                if are_joined {
+                    remains::note(&self.conn, &left).map_err(plain)?;
+                }
+                let (len, is_partial) = (replay.rows.len(), replay.is_partial);
+                Ok::<_, ApiError>((len, (is_partial, left), self.submit(replay)?))
             };
             let (mut answers, mut bytes, next) = (Vec::new(), 0, Arc::default());
             while let Some(unit) = units.next_if(|_| answers.len() < GROUP.0 && bytes < GROUP.1) {
-                let (len, is_partial, answer) =
-                    submit(unit, Some((answers.len(), Arc::clone(&next))))?;
+                let (len, lacks, answer) = submit(unit, Some((answers.len(), Arc::clone(&next))))?;
                 bytes += len;
-                answers.push((unit, is_partial, answer));
+                answers.push((unit, lacks, answer));
             }
-            let mut done = Vec::new();
-            for (unit, is_partial, answer) in answers {
-                let answer = match answer() {
+            let (mut done, mut remains) = (Vec::new(), Vec::new());
+            for (unit, (is_partial, mut left), answer) in answers {
+                let mut answer = match answer() {
                     // So were all after it, which now go one at a time.
                     Err(error) if error.error == OUT_OF_TURN => submit(unit, None)?.2(),
                     answer => answer,
                 };
+                let mut known = 0;
+                while answer.is_err() && refusals.lock().len() > known {
+                    known = refusals.lock().len();
+                    let (_, lacks, again) = submit(unit, None)?;
+                    (left, answer) = (lacks.1, again());
+                }
                 match answer {
                     Ok(_) => {
                         done.extend(unit);
-                        outcome.transactions += unit.len() as u64;
+                        left.dedup_by_key(|it| it.written);
+                        outcome.transactions += (unit.len() - left.len()) as u64;
+                        remains.append(&mut left);
                         outcome.partial += if is_partial { unit.len() as u64 } else { 0 };
                     }
                     Err(error) if error.error == REPLAYED => done.extend(unit),
                     Err(error) if error.code == Code::Conflict => {
-                        note_skipped(&mut outcome, unit, &error)
+                        note_skipped(&mut outcome, unit, &error.error)
                     }
                     Err(error) => return Err(error),
                 }
@@ -223,6 +276,13 @@ impl Stranded<'_> {
                     self.note(record::spans_of_all(&self.conn, &all).map_err(plain)?)?;
                 }
                 record::forget_unlogged(&self.conn).map_err(plain)?;
+            }
+            for Left { written, reason, .. } in remains {
+                let why = format!(
+                    "the fleet's table refuses one of its rows: {reason}. Only such rows are still \
+                     listed, and the rest has been replayed"
+                );
+                note_skipped(&mut outcome, &[written], &why);
             }
             if !done.is_empty() {
                 acknowledge().map_err(|mut error| {
@@ -247,8 +307,9 @@ impl Stranded<'_> {
         let (own, carried) = match is_joined {
             true => {
                 let all = record::spans_of_all(&self.conn, unit)?;
+                let damaged = record::spans_of_damaged(&self.conn, unit)?;
                 (
-                    [vec![record::mark_of(&self.conn, unit)?], all].concat(),
+                    [vec![record::mark_of(&self.conn, unit)?], all, damaged].concat(),
                     record::all_carried(&self.conn)?,
                 )
             }
@@ -325,11 +386,7 @@ impl Stranded<'_> {
         let log = self.shared.ask(Look)?.log;
         let learn = |seen: &mut Seen| _ = seen.by_log(Some(&log), &self.shared.history, fleet);
         let seen = Seen::update(&self.conn, learn).map_err(plain)?;
-        let sql = "SELECT time, origin FROM settled WHERE NOT is_discarded";
-        let replayed =
-            self.conn.prepare(sql).and_then(|mut it| it.query_map([], stamp_of)?.collect());
-        let replayed: Vec<_> = replayed.map_err(plain)?;
-        let mut rivals = Rivals::new(catalog, seen, &replayed);
+        let mut rivals = Rivals::new(catalog, seen, &self.replayed().map_err(plain)?);
         let sql = "SELECT time, origin, effect FROM effects ORDER BY time, origin, rowid";
         let mut select = self.conn.prepare(sql).map_err(plain)?;
         let read = |row: &Row| Ok((stamp_of(row)?, row.get::<_, Vec<u8>>(2)?));
@@ -340,15 +397,49 @@ impl Stranded<'_> {
         Ok(rivals)
     }
 
-    /// The unit's effects for today's schema, and the first reason why one does not fit it.
-    fn rows(
+    /// What a forced replay must watch, if a damaged copy of any of these writes has been replayed.
+    fn mending(
         &self,
+        all: &[HlcTimestamp],
+        (fitter, catalog): (&Fitter, &Arc<Catalog>),
+        bases: &Bases,
+    ) -> Result<Option<Mending>, Error> {
+        let is_second = |it: &&HlcTimestamp| {
+            fitter.force && fitter.fleet_state.is_replayed(record::as_damaged(**it))
+        };
+        let mut seconds = all.iter().filter(is_second).peekable();
+        if seconds.peek().is_none() {
+            return Ok(None);
+        }
+        let own = self.replayed().map_err(plain)?.into_iter().chain(all.iter().copied());
+        let mut mending = Mending::new(catalog.clone(), own.collect());
+        for &stamp in seconds {
+            self.each_effect(stamp, bases, |_, source, effect| {
+                let fitted = fitter.fit(source, &effect).ok().and_then(|it| it.effect);
+                let row = fitted.and_then(|it| row_in(catalog, &it));
+                row.inspect(|row| mending.watch(stamp, *row));
+                Ok(())
+            })?;
+        }
+        Ok(Some(mending))
+    }
+
+    /// The transactions that have left the list as replayed.
+    fn replayed(&self) -> rusqlite::Result<Vec<HlcTimestamp>> {
+        let sql = "SELECT time, origin FROM settled WHERE NOT is_discarded";
+        self.conn.prepare(sql)?.query_map([], stamp_of)?.collect()
+    }
+
+    /// Adds the unit's effects for today's schema, and the first reason why one does not fit it.
+    fn with_rows(
+        &self,
+        replay: Replay,
         unit: &[HlcTimestamp],
         fitter: &Fitter,
         bases: &Bases,
         swept: &Swept,
     ) -> Result<Replay, ApiError> {
-        let replay = self.spool(unit, fitter, bases, swept)?;
+        let replay = self.spool(replay, unit, fitter, bases, swept)?;
         if replay.rows.len() > MAX_UNDO_BYTES {
             let error = "the stranded transactions are whole only together, and are too large for \
                          one transaction: read them from stranded.db";
@@ -361,17 +452,19 @@ impl Stranded<'_> {
         &self,
         stamp: HlcTimestamp,
         bases: &Bases,
-        mut take: impl FnMut(&Source, Effect) -> io::Result<()>,
+        mut take: impl FnMut(i64, &Source, Effect) -> io::Result<()>,
     ) -> Result<(), Error> {
-        let sql = "SELECT effect, sql, basis FROM effects LEFT JOIN basis_of USING (time, origin)
-                   WHERE time = ? AND origin = ? ORDER BY rowid";
+        let sql = "SELECT effects.rowid, effect, sql, basis
+                   FROM effects LEFT JOIN basis_of USING (time, origin)
+                   WHERE time = ? AND origin = ? ORDER BY 1";
         let mut select = self.conn.prepare_cached(sql).map_err(plain)?;
         for row in select.query_map(columns(stamp), |row| row.try_into()).map_err(plain)? {
-            let (bytes, sql, basis): (Vec<u8>, String, Option<i64>) = row.map_err(plain)?;
+            let (rowid, bytes, sql, basis): (i64, Vec<u8>, String, Option<i64>) =
+                row.map_err(plain)?;
             let described = Source::Described { sql: &sql, is_of_this_fleet: basis.is_none() };
             let source = basis.and_then(|id| bases.get(&id)).map_or(described, Source::Known);
             for effect in rows::decode(&bytes).map_err(io::Error::other)? {
-                take(&source, effect)?;
+                take(rowid, &source, effect)?;
             }
         }
         Ok(())
@@ -380,7 +473,7 @@ impl Stranded<'_> {
     fn swept(&self, all: &[HlcTimestamp], fitter: &Fitter, bases: &Bases) -> Result<Swept, Error> {
         let mut swept = Swept::default();
         for &stamp in if fitter.catalog.has_leases() { all } else { &[] } {
-            self.each_effect(stamp, bases, |source, effect| {
+            self.each_effect(stamp, bases, |_, source, effect| {
                 let fitted = fitter.fit(source, &effect).ok().and_then(|it| it.effect);
                 fitted.inspect(|it| swept.note(fitter, it));
                 Ok(())
@@ -391,6 +484,7 @@ impl Stranded<'_> {
 
     fn spool(
         &self,
+        mut replay: Replay,
         unit: &[HlcTimestamp],
         fitter: &Fitter,
         bases: &Bases,
@@ -398,7 +492,8 @@ impl Stranded<'_> {
     ) -> Result<Replay, Error> {
         let mut spool = Spool::new(self.shared.scratch());
         let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());
-        let mut replay = Replay { written: unit[0], ..Replay::default() };
+        let refusals = replay.refusals.lock().clone();
+        replay.written = unit[0];
         for &stamp in unit {
             if replay.firsts.iter().all(|it| it.origin != stamp.origin) {
                 replay.firsts.push(stamp);
@@ -412,7 +507,7 @@ impl Stranded<'_> {
                 replay.misfit.get_or_insert(MAY_BE_RETRIED.into());
             }
             let (mut deletes_leased, mut is_a_clients) = (false, false);
-            self.each_effect(stamp, bases, |source, effect| {
+            self.each_effect(stamp, bases, |rowid, source, effect| {
                 replay.touched.push(fitter.row_of(source, &effect));
                 match fitter.fit(source, &effect) {
                     Ok(Fitted { effect, is_partial, is_checked }) => {
@@ -424,7 +519,17 @@ impl Stranded<'_> {
                             Bearing::Deletes => deletes_leased = true,
                             Bearing::LeftOut => return Ok(()),
                         }
-                        writer.write(effect, &mut buffer);
+                        let row = row_in(fitter.catalog, &effect);
+                        match (row.and_then(|it| refusals.get(&it)).cloned(), source) {
+                            (None, _) => writer.write(effect, &mut buffer),
+                            (Some(reason), Source::Known(basis)) if basis.is_unproven => {
+                                replay.left.push(Left { written: stamp, rowid, reason });
+                            }
+                            // A sound transaction stays whole.
+                            (Some(why), _) => {
+                                replay.misfit.get_or_insert(format!("{REFUSED}: {why}"));
+                            }
+                        }
                     }
                     Err(why) => _ = replay.misfit.get_or_insert(why),
                 }
@@ -434,16 +539,18 @@ impl Stranded<'_> {
                 replay.misfit.get_or_insert(MAY_BE_A_SWEEP.into());
             }
         }
-        Ok(Replay { rows: spool.finish()?, ..replay })
+        replay.rows = spool.finish()?;
+        if let Some(left) = replay.left.first().filter(|_| replay.rows.is_empty()) {
+            replay.misfit.get_or_insert(format!("{REFUSED}: {}", left.reason));
+        }
+        Ok(replay)
     }
 }
 
-fn note_skipped(outcome: &mut StrandedOutcome, unit: &[HlcTimestamp], why: &ApiError) {
+fn note_skipped(outcome: &mut StrandedOutcome, unit: &[HlcTimestamp], why: &str) {
     outcome.skipped += unit.len() as u64;
     let room = LISTED as usize - outcome.reasons.len();
-    let skipped = |stamp: &HlcTimestamp| SkippedTransaction {
-        token: stamp.to_string(),
-        reason: why.error.clone(),
-    };
+    let skipped =
+        |stamp: &HlcTimestamp| SkippedTransaction { token: stamp.to_string(), reason: why.into() };
     outcome.reasons.extend(unit.iter().take(room).map(skipped));
 }

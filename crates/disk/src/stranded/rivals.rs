@@ -99,11 +99,7 @@ impl Rivals {
         end: Position,
         fleet_state: &FleetState,
     ) -> Result<(), Error> {
-        // A part that cannot be read is a gap like any other.
-        let records = log.history(self.read_to.max(log.start())).into_iter().flatten();
-        for (_, record) in records.map_while(Result::ok).take_while(|(at, _)| *at <= end) {
-            let txn = Txn::decode(record.payload).ok().filter(|txn| fleet_state.contains(txn.id()));
-            let Some(txn) = txn else { continue };
+        for txn in logged(log, self.read_to, end, fleet_state) {
             // The replay of one transaction names it first.
             let tag = txn.tag().or_else(|| Some(tag_of_replay(txn.replayed().next()?.end())));
             if let Some(&written) = tag.and_then(|it| self.tags.get(&it)) {
@@ -232,16 +228,33 @@ fn may_lose(effect: &Effect) -> bool {
     effect.op == Op::Insert && effect.knew != Knew::Own
 }
 
+/// The transactions in a part of the log that `fleet` holds. What cannot be read is a gap like any other.
+pub(super) fn logged(
+    log: &Reader,
+    from: Position,
+    end: Position,
+    fleet: &FleetState,
+) -> impl Iterator<Item = Txn> {
+    let records = log.history(from.max(log.start())).into_iter().flatten().map_while(Result::ok);
+    let records = records.take_while(move |(at, _)| *at <= end);
+    records.filter_map(|it| Txn::decode(it.1.payload).ok()).filter(|txn| fleet.contains(txn.id()))
+}
+
+/// A hash of the key of an effect's row, if its table exists.
+pub(super) fn row_in(catalog: &Catalog, effect: &Effect) -> Option<u64> {
+    Some(xxh3_64(&key_bytes(catalog.table_by_id(effect.table)?, &effect.key)))
+}
+
 /// Gives each effect on a table that exists, with a hash of its row's key.
-fn for_each_row(
+pub(super) fn for_each_row(
     catalog: &Catalog,
     effects: &[u8],
     mut visit: impl FnMut(u64, &Effect) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let mut effects = EffectReader::new(effects);
     while let Some(effect) = effects.read().map_err(std::io::Error::other)? {
-        if let Some(table) = catalog.table_by_id(effect.table) {
-            visit(xxh3_64(&key_bytes(table, &effect.key)), effect)?;
+        if let Some(row) = row_in(catalog, effect) {
+            visit(row, effect)?;
         }
     }
     Ok(())

@@ -176,20 +176,45 @@ fn a_plain_replay_leaves_out_only_the_inserts_that_lost() {
 }
 
 #[test]
-#[should_panic(expected = "the sound write was held back")]
-fn known_issue_that_one_refused_value_holds_back_every_write_from_a_damaged_file() {
+fn rows_from_a_damaged_file_that_a_check_refuses_stay_listed_and_hold_back_no_others() {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(2);
     node.migrate("CREATE TABLE t (id INTEGER PRIMARY KEY, state CHECK (state LIKE 'd%'))").ok();
     crate::members::await_voters(&fleet, 3);
+    let member = node.status()["member"].take();
     fleet.partition("n2").unwrap();
     node.write("INSERT INTO items VALUES (1, 'sound')").ok();
-    node.write("INSERT INTO t VALUES (1, 'draining')").ok();
+    node.write("INSERT INTO t VALUES (1, 'draining'), (2, 'done'), (3, 'draining')").ok();
     fleet.stop("n2").unwrap();
     flip(&fleet, "data.db", b"draining");
     fs::remove_dir_all(path(&fleet, "log")).unwrap();
     fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
     eventually("it has salvaged", || node.status()["stranded"] == 2);
+    let (list, image) = (path(&fleet, "stranded.db"), fleet.dir().join("list"));
+    fs::copy(&list, &image).unwrap();
+    let assert_two_rows_are_left = || {
+        let listed = node.get("/v1/stranded").ok()["transactions"].take();
+        assert_eq!((listed.as_array().unwrap().len(), &listed[0]["rows"]), (1, &json!(2)));
+        assert_eq!(listed.to_string().matches("fraining").count(), 2, "{listed}");
+    };
     replay(&node, true);
     assert_eq!(node.count(), 1, "the sound write was held back");
+    assert_eq!(node.rows("SELECT * FROM t"), json!([[2, "done"]]));
+    assert_two_rows_are_left();
+
+    // As if the node had crashed before the replayed rows left its list.
+    node.write("DELETE FROM items").ok();
+    fs::rename(&image, &list).unwrap();
+    let refused = "CREATE TABLE IF NOT EXISTS refused (time, origin, effect);
+        INSERT INTO refused SELECT time, origin, rowid FROM effects WHERE sql LIKE '%fraining%'";
+    rusqlite::Connection::open(list).unwrap().execute_batch(refused).unwrap();
+    for _ in 0..2 {
+        assert_skipped(&node, true, "the fleet's table refuses it");
+        assert_two_rows_are_left();
+        assert_eq!(node.count(), 0);
+    }
+    let retire = format!("/v1/members/{}/retire", member.as_str().unwrap());
+    eventually("its earlier member is retired", || fleet.n(0).post(&retire, "").status == 200);
+    eventually("it discards", || node.post("/v1/stranded/discard", "").status == 200);
+    assert_eq!(node.status()["stranded"], 0);
 }

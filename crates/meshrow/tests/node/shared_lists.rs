@@ -1,5 +1,6 @@
 //! Stranded writes that another node lists too, or that another member made.
 
+mod damaged;
 mod random;
 mod released;
 
@@ -336,28 +337,4 @@ fn a_retry_succeeds_once_a_stranded_replay_of_its_write_is_replayed() {
     fleet.n(2).post("/v1/stranded/replay?force=true", "").ok();
     follow();
     author.write_keyed("key", "", INSERT).ok();
-}
-
-#[test]
-fn known_issue_that_a_sound_copy_overwrites_what_was_written_since_a_damaged_one_was_replayed() {
-    let fleet = TestFleet::up(5, 1);
-    let (mate, author, dir) = (fleet.n(2), fleet.n(3), fleet.node("n2").unwrap().dir);
-    author.write("INSERT INTO items VALUES (7, 'a bystander')").ok();
-    fleet.converge();
-    fleet.partition("n2,n3").unwrap();
-    mate.rows_after(&author.write(INSERT).token(), "SELECT 1");
-    fleet.stop("n2").unwrap();
-    fs::remove_file(dir.join("log/0000000000000000.log")).unwrap();
-    crate::damage::flip_in(&dir.join("data.db"), b"a bystander", 0, 1);
-    retire(&fleet, &["n2", "n3"]);
-    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
-    await_stranded(&fleet, 2, 1);
-    await_stranded(&fleet, 3, 1);
-    fleet.converge();
-    assert_skipped(&mate, false, "read from a damaged file");
-    assert_eq!(mate.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 1);
-    mate.write("DELETE FROM items").ok();
-    assert_skipped(&author, false, "");
-    assert_eq!(author.post("/v1/stranded/replay?force=true", "").ok()["transactions"], 1);
-    assert_eq!(author.count(), 2);
 }

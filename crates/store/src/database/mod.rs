@@ -438,6 +438,11 @@ impl Database {
         self.adopt_rows(local, stamp, false)
     }
 
+    /// Which effect a table refused, if [`adopt_local`](Self::adopt_local) has just failed for that.
+    pub fn take_refused_effect(&mut self) -> Option<u64> {
+        self.replica.refused_effect.take()
+    }
+
     /// If they `wait`, the caller must see to it that they are merged.
     fn adopt_rows(&mut self, mut local: Local, stamp: HlcTimestamp, wait: bool) -> Result<Local> {
         self.replica.check_alone(&local.rows, local.alone_since)?;

@@ -11,6 +11,7 @@ use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use rusqlite::{Connection, Params, Row};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::remains;
 use crate::stranded::{columns, stamp_of};
 
 /// The most writes that one replay names singly, since the fleet keeps each span for good.
@@ -95,11 +96,33 @@ pub fn mark_of(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Result<Spa
     for &write in list {
         damaged += u64::from(!is_sound(conn, write)?);
     }
+    if damaged > 0 {
+        damaged += remains::round(conn)? << 32;
+    }
     let words = list.iter().flat_map(|it| [it.origin.0, it.time]).flat_map(u64::to_le_bytes);
     Ok(Span {
         origin: OriginId(xxh3_64_with_seed(&Vec::from_iter(words), damaged)),
         first: 1,
         last: 1,
+    })
+}
+
+/// The name under which the fleet records that a damaged copy of a write has been replayed.
+pub fn as_damaged(write: HlcTimestamp) -> HlcTimestamp {
+    let origin = OriginId(xxh3_64_with_seed(b"a damaged copy", write.origin.0));
+    HlcTimestamp { origin, ..write }
+}
+
+/// Names the writes in this `list` that were read from a damaged file, so that the replay of another copy
+/// can tell when they took effect.
+pub fn spans_of_damaged(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Result<Vec<Span>> {
+    let mut names = Vec::new();
+    for &write in list {
+        names.extend((!is_sound(conn, write)?).then(|| as_damaged(write)));
+    }
+    Ok(match list.len() <= MAX_SINGLE_SPANS {
+        true => names.into_iter().map(Span::of).collect(),
+        false => Span::around(&names),
     })
 }
 

@@ -92,7 +92,7 @@ impl Replica {
         let (mut read, mut said, pruned) = (0, Knew::Own, self.versions.pruned());
         let (mut row_count, layouts, mut key) =
             (0, self.layouts.clone(), std::mem::take(&mut self.key));
-        self.judge.pruned = pruned;
+        (self.judge.pruned, self.refused_effect) = (pruned, None);
         self.judge.verdicts.clear();
         // The bytes are copied only once they must change, so updates alone cost nothing.
         let mut copy: Option<Spool> = None;
@@ -135,7 +135,8 @@ impl Replica {
                 };
                 if let Tables::Change(conn) = tables {
                     let (judge, site) = &mut self.site(conn);
-                    Listed::lend((layout, &key), stamp, effect, |it| judge.rule(site, &[it]))?;
+                    Listed::lend((layout, &key), stamp, effect, |it| judge.rule(site, &[it]))
+                        .inspect_err(|_| self.refused_effect = Some(row_count))?;
                 } else if effect.op != Op::Update || matches!(tables, Tables::Changed) {
                     self.judge
                         .hear((layout, &key), stamp, (&*effect).into(), |_| Ok::<_, Error>(None))?;

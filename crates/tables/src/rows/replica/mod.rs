@@ -34,6 +34,8 @@ pub struct Replica {
     pub has_causal_deletes: bool,
     /// When a transaction that had locked rows of each table last committed.
     pub locked: HashMap<TableId, Micros>,
+    /// Which of its effects a table refused, if [`record`](Self::record) has just failed for that.
+    pub refused_effect: Option<u64>,
     /// These buffers serve one transaction after another.
     key: Vec<u8>,
     reader: EffectReader<'static>,
@@ -53,6 +55,7 @@ impl Replica {
             lanes,
             has_causal_deletes,
             locked,
+            refused_effect: None,
             key,
             reader,
             arena,

@@ -1,0 +1,78 @@
+//! One node lists a damaged copy of some writes, and another a sound one.
+
+use std::fs;
+
+use serde_json::json;
+
+use super::{await_stranded, retire};
+use crate::catch_up::await_seal;
+use crate::damage::flip_in;
+use crate::harness::{Http, TestFleet, eventually};
+
+const ALL: &str = "SELECT * FROM t";
+
+fn force(node: &Http) -> serde_json::Value {
+    node.post("/v1/stranded/replay?force=true", "").ok()
+}
+
+/// n3 makes three writes, and n2 replays a copy in which each `right` is `sight`. That copy lacks the
+/// second write, since the third has overwritten it.
+fn with_the_damaged_copy_replayed() -> TestFleet {
+    let fleet = TestFleet::up(5, 1);
+    let (mate, author, dir) = (fleet.n(2), fleet.n(3), fleet.node("n2").unwrap().dir);
+    author.migrate("CREATE TABLE t (id INTEGER PRIMARY KEY, a, b)").ok();
+    fleet.converge();
+    fleet.partition("n2,n3").unwrap();
+    author.write("INSERT INTO t VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3), (4, 4, 4)").ok();
+    author.write("UPDATE t SET a = 'old'").ok();
+    mate.rows_after(&author.write("UPDATE t SET a = 'right', b = 'right'").token(), "SELECT 1");
+    fleet.stop("n2").unwrap();
+    fs::remove_file(dir.join("log/0000000000000000.log")).unwrap();
+    flip_in(&dir.join("data.db"), b"right", 0, 1);
+    retire(&fleet, &["n2", "n3"]);
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    await_stranded(&fleet, 2, 2);
+    await_stranded(&fleet, 3, 3);
+    fleet.converge();
+    assert_eq!(force(&mate)["transactions"], 2);
+    assert_ne!(mate.rows("SELECT * FROM t WHERE 'sight' IN (a, b)"), json!([]));
+    fleet
+}
+
+#[test]
+fn a_sound_copy_mends_a_damaged_one_and_keeps_what_was_written_between_them() {
+    for is_pruned in [false, true] {
+        let fleet = with_the_damaged_copy_replayed();
+        let (client, author) = (fleet.n(0), fleet.n(3));
+        fleet.converge();
+        client.write("DELETE FROM t WHERE id = 1").ok();
+        client.write("UPDATE t SET a = 'later' WHERE id = 2").ok();
+        client.write("DELETE FROM t WHERE id = 3").ok();
+        client.write("INSERT INTO t VALUES (3, 'later', 'later')").ok();
+        fleet.converge();
+        if is_pruned {
+            await_seal(&author);
+        }
+        assert_eq!(force(&author)["transactions"], 3);
+        let rows = json!([[2, "later", "right"], [3, "later", "later"], [4, "right", "right"]]);
+        assert_eq!(author.rows(ALL), rows);
+    }
+}
+
+#[test]
+fn a_sound_copy_stays_listed_if_its_node_no_longer_logs_the_damaged_ones_replay() {
+    let fleet = with_the_damaged_copy_replayed();
+    fleet.converge();
+    fleet.n(0).write("DELETE FROM t").ok();
+    fleet.converge();
+    crate::damage::write_until_both_logs_are_cut(&fleet, [3, 0]);
+    fleet.converge();
+    let (author, mut outcome) = (fleet.n(3), json!(null));
+    eventually("it may replay", || {
+        let reply = author.post("/v1/stranded/replay?force=true", "");
+        (reply.status == 200).then(|| outcome = reply.ok()).is_some()
+    });
+    assert_eq!(outcome["skipped"], 3, "{outcome}");
+    assert!(outcome.to_string().contains("a damaged copy of it has been replayed"), "{outcome}");
+    assert_eq!(author.rows(ALL), json!([]));
+}

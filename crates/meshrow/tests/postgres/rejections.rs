@@ -275,6 +275,23 @@ fn known_issue_that_greatest_compares_a_views_times_among_text_as_text() {
 }
 
 #[test]
+fn known_issue_that_a_unique_blob_column_takes_text_beside_the_same_bytes() {
+    let (_cluster, mut client) = start();
+    for sql in [
+        "SET meshrow.dialect = sqlite",
+        "CREATE TABLE keys (owner TEXT PRIMARY KEY, hash BLOB UNIQUE)
+         WITH (consistency = 'linearizable')",
+        "INSERT INTO keys VALUES ('bob', 'abc')",
+        "RESET meshrow.dialect",
+        "INSERT INTO keys VALUES ('ann', 'abc')",
+    ] {
+        client.simple(sql).unwrap();
+    }
+    check(&mut client, &[("SELECT hash FROM keys WHERE owner = 'ann'", r"\\x616263")]);
+    check(&mut client, &[("SELECT hash FROM keys WHERE owner = 'bob'", r"\\x616263")]);
+}
+
+#[test]
 fn a_unique_bytea_column_refuses_text_so_that_no_bytes_have_two_owners() {
     let (_cluster, mut client) = start();
     for sql in [

@@ -13,7 +13,7 @@
 | 692, 745 | As little. The operator then used force | The manual allows that loss |
 | 53 | Three voters of four. One had just moved, and waited to hear all three others before it started | It needs to hear only two, since any majority includes one of those |
 
-**Fix.** The simulated operator gave `--trust-disk` to a waiting node if any acceptor's disk was lost, and never if a voter's was. Now it does so only if most of the term's runs can no longer answer and the rest are lost, or if a voter's disk is lost and no decree can pass. The test accepts a lost claim only after force.
+**Fix.** The simulated operator gave `--trust-disk` to a waiting node if any acceptor's disk was lost, and never if a voter's was. Now it does so only if most of the term's runs can no longer answer and the rest are lost, or if a voter's disk is lost and the others would be no majority even if all had started. The test accepts a lost claim only if force has retired an acceptor of its term.
 
 **Still open.** The wait of seed 53, in `voters_needed`. It takes an even number of voters, and a second lost disk within a moment of the first one's replacement. `known_issue_a_successor_among_four_voters_waits_for_all_three_others` shows it.
 

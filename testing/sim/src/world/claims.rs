@@ -1,13 +1,13 @@
 //! Linearizable writes and reads. Each write takes the next number from one counter, and changes a plain row too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use meshrow_core::control::Decree;
 use meshrow_core::engine::Event;
-use meshrow_core::ids::{HlcTimestamp, MILLI, Micros, OriginId, SECOND, TxnId};
+use meshrow_core::ids::{HlcTimestamp, MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
 use meshrow_core::rows::{self, Effect, Knew, Op, RowKey, TableId, Tables, Value};
 use meshrow_core::term::{Answer, Bundle, Input, Kept, Ran, Request, Task};
 
@@ -23,8 +23,8 @@ const KEYS: i64 = 3;
 
 #[derive(Debug, Default)]
 pub struct Claims {
-    /// No member's own disk is lost in this history, so only force excuses the loss of a claim. That is needed if most
-    /// seats have passed to disks that stood in for unmounted ones.
+    /// No member's own disk is lost in this history, so a claim may be lost only if force has retired one of its acceptors.
+    /// That is needed if most seats have passed to disks that stood in for unmounted ones.
     pub are_all_kept: bool,
     /// Makes each bundle that has rows this many bytes longer.
     pub padding: usize,
@@ -35,6 +35,8 @@ pub struct Claims {
     highest: i64,
     /// The writes that each bundle has run, with their numbers.
     ran: BTreeMap<HlcTimestamp, Vec<(u64, i64)>>,
+    /// The acceptors of each term that has run a write.
+    acceptors: BTreeMap<OriginId, Vec<MemberId>>,
     /// For each run, the earlier ones in whose names it can answer.
     custodies: BTreeMap<OriginId, Vec<OriginId>>,
 }
@@ -131,13 +133,20 @@ impl World {
         let named = acceptors.iter().filter(|it| runs.contains(&it.origin)).count();
         let lacks_bundles = 2 * named <= acceptors.len()
             && (lost.iter().any(|id| !held.has_left(*id)) || 2 * lost.len() > acceptors.len());
-        let is_in_a_machine = |id: &_| !is_lost(*id);
-        let lacks_votes = !self.can_decide() && !held.voters().iter().all(is_in_a_machine);
+        // A voter that has yet to start is no reason, since it is the one that must not wait for good.
+        let may_vote = |id: &&MemberId| {
+            self.living()
+                .into_iter()
+                .any(|it| self.disk(it).member == **id && !self.is_misplaced(it))
+        };
+        let lacks_votes = !self.can_decide()
+            && held.voters().iter().any(|id| is_lost(*id))
+            && 2 * held.voters().iter().filter(may_vote).count() <= held.voters().len();
         self.awaits_claims(host) && (lacks_bundles || lacks_votes)
     }
 
     /// The acceptors that this host says that it waits for.
-    pub fn awaited_acceptors(&mut self, host: Host) -> Vec<meshrow_core::ids::MemberId> {
+    pub fn awaited_acceptors(&mut self, host: Host) -> Vec<MemberId> {
         self.run_mut(host).engine.status().awaited_acceptors
     }
 
@@ -164,6 +173,9 @@ impl World {
         if requests.iter().all(|it| it.body.is_empty()) {
             return Ran { stamp, sealed, results, ..Ran::default() };
         }
+        let acceptors = fleet_state.term().into_iter().flat_map(|it| &it.acceptors);
+        let acceptors = acceptors.map(|it| it.member);
+        self.history.claims.acceptors.entry(term).or_insert_with(|| acceptors.collect());
         let mut copy =
             Disk { tables: disk.tables.clone(), schema: schema.clone(), ..Disk::default() };
         leading.pending.iter().for_each(|(_, stamp, rows)| copy.merge_rows(*stamp, rows));
@@ -220,10 +232,13 @@ impl World {
         Ran { stamp, sealed, rows, deps, results, is_needless: false }
     }
 
-    /// The manual lets claims be lost only with most of the voters, or by force.
-    fn may_lose_claims(&self) -> bool {
+    /// The manual lets a term's claims be lost only with most of the voters, or by force.
+    fn may_lose_claims(&self, term: OriginId) -> bool {
         let is_cut = |it: &Decree| matches!(it, Decree::Term(it) if it.is_census);
-        (!self.history.claims.are_all_kept || self.history.decrees.values().any(|it| it.forced))
+        let acceptors = &self.history.claims.acceptors[&term];
+        let mut forced = self.history.decrees.values().filter(|it| it.forced);
+        let retires_one = |it: &Decree| matches!(it, Decree::Retire { member, .. } | Decree::Evict { member, .. } if acceptors.contains(member));
+        (!self.history.claims.are_all_kept || forced.any(|it| retires_one(&it.decree)))
             && (self.history.is_beyond_model
                 || !self.history.forks.is_empty()
                 || self.history.decrees.values().any(|it| is_cut(&it.decree)))
@@ -246,7 +261,7 @@ impl World {
         let shown = number(&self.disk(host).tables);
         let got = if writes { decoded(&result) as i64 } else { shown };
         self.history.claims.highest = self.history.claims.highest.max(got);
-        if self.may_lose_claims() {
+        if self.history.claims.acceptors.keys().any(|term| self.may_lose_claims(*term)) {
             return self.count("claim: decided, after some may have been lost");
         }
         self.count(if writes { "claim: decided" } else { "claim: read" });
@@ -294,8 +309,10 @@ impl World {
                 return Some(format!("{ticket} took {number} in place of {due}"));
             }
         }
+        let excused = ran.iter().filter(|it| self.may_lose_claims(it.0.origin)).flat_map(|it| it.1);
+        let excused = BTreeSet::from_iter(excused.map(|it| it.0));
         answers.iter().find_map(|(ticket, answer)| match answer {
-            Answer::Decided(result) if !result.is_empty() && !self.may_lose_claims() => {
+            Answer::Decided(result) if !result.is_empty() && !excused.contains(ticket) => {
                 let (told, kept) = (decoded(result) as i64, numbers.get(ticket));
                 (kept != Some(&told)).then(|| format!("{ticket} was told {told}, and has {kept:?}"))
             }

@@ -8,7 +8,7 @@
 
 **A fix that was undone.** We checked that for every gap in the memory. Its first version ran an old fleet's keys in one that was founded from its backup. Then an independent test, run by a model, had a cut-off node run a key as a plain write just after the others had made that table linearizable. On a new disk, the retry ran again as a claim. So a key that is younger than the last schema change may still have met the old schema.
 
-**Fix.** The key's time proves too little, but the schema's history can prove more. If the claim writes a linearizable table by a name that no other table has ever had, then on every earlier schema it was a claim too, or failed. So such a claim runs, if its key is also younger than the last schema change, which keeps out an old fleet's keys. A node that has booted now asks for the same proof, where it had gone by the key's time alone.
+**Fix.** The key's time proves too little, but the schema's history can prove more. If the claim writes a linearizable table by a name that no other table has ever had, then on every earlier schema it was a claim too, or failed. So such a claim runs, if its key is also younger than the last schema change, which keeps out an old fleet's keys. A node that has booted asks for the same proof, [unless its disk had the schema before the key was made](booted_node_refuses_older_claims.md).
 
 **What remains.** The claim is still refused if a table of that name was once dropped or renamed, or if the fleet has had over 256 schema changes, since the history then ends. On a new disk, a claim can also use the key of another, plain request that only the old disk knew of.
 

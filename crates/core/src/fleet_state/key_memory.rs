@@ -48,6 +48,10 @@ pub struct KeyMemory {
     /// their writes, and not that no client was answered.
     #[serde(deserialize_with = "if_present")]
     booted: Micros,
+    /// The time of the schema's stamp, and a time by which this disk had that schema. Any run that went on from
+    /// this disk had it too. It proves nothing about another schema.
+    #[serde(deserialize_with = "if_present")]
+    schema: (Micros, Micros),
 }
 
 /// Why a key that a node does not know must not run.
@@ -60,7 +64,10 @@ pub enum Unjudged {
     /// It may have run just before the machine booted. The next seal will tell.
     Doubted,
     /// It carries a time from before the machine booted.
-    Booted,
+    Booted {
+        /// The disk has had today's schema since before that time.
+        kept_schema: bool,
+    },
     TooOld,
     /// The node cannot tell the time, and so the key's age.
     Timeless,
@@ -95,6 +102,17 @@ impl KeyMemory {
         self.oldest = self.oldest.max(time);
     }
 
+    /// Notes that the disk has the schema of this fleet state by that `time`, unless it knows an earlier one.
+    pub fn note_schema(&mut self, fleet_state: &FleetState, time: Micros) {
+        if !self.knows_schema(fleet_state) {
+            self.schema = (fleet_state.schema_stamp().time, time);
+        }
+    }
+
+    pub fn knows_schema(&self, fleet_state: &FleetState) -> bool {
+        self.schema.0 == fleet_state.schema_stamp().time
+    }
+
     /// Takes the place of `earlier`, whose keys stay dropped.
     pub fn after(self, earlier: &Self) -> Self {
         Self { oldest: self.oldest.max(earlier.oldest), ..self }
@@ -117,7 +135,10 @@ impl KeyMemory {
             _ if time > now => Err(Unjudged::Ahead(time - now)),
             _ if time < self.lost => Err(Unjudged::Lost(self.lost - time)),
             Some(_) if time < self.oldest => Err(Unjudged::TooOld),
-            Some(_) if time < self.booted => Err(Unjudged::Booted),
+            Some(_) if time < self.booted => {
+                let kept_schema = self.knows_schema(fleet_state) && self.schema.1 <= time;
+                Err(Unjudged::Booted { kept_schema })
+            }
             None if time < self.doubted && self.is_in_doubt(fleet_state) => Err(Unjudged::Doubted),
             _ => Ok(()),
         }
@@ -165,6 +186,7 @@ impl KeyMemory {
         }
         // 0.6.0 noted a boot only as a doubt.
         self.booted = if is_latest { self.booted.max(self.doubted) } else { time };
+        self.note_schema(fleet_state, time);
         (self.member, self.name) = (member, name.clone());
     }
 

@@ -97,7 +97,8 @@ impl Storage for Batch<'_> {
     }
 
     fn begin(&mut self) -> Result<(), Error> {
-        self.replica.begin()
+        self.replica.begin()?;
+        self.witness.note_schema(self.replica, || self.shared.time_of_day())
     }
 
     fn apply(&mut self, txn: &Txn) -> Result<bool, Error> {
@@ -146,7 +147,12 @@ impl Storage for Batch<'_> {
         let note = self.witness.note_for(txn, self.replica, || self.shared.time_of_day())?;
         let note = note.unwrap_or_default();
         self.replica.record(txn, &note)?;
-        self.replica.save_note(&note)
+        self.replica.save_note(&note)?;
+        // A shadow's batch writes nothing more, so the next one notes its schema.
+        if self.prepared.is_none() {
+            self.witness.note_schema(self.replica, || self.shared.time_of_day())?;
+        }
+        Ok(())
     }
 
     fn author(&mut self, mut draft: Control) -> Option<Txn> {

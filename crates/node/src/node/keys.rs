@@ -180,15 +180,16 @@ impl Node {
         };
         let changed = disk.with_fleet_state(FleetState::schema_stamp).time;
         let may_be_new = match why {
-            Unjudged::Booted => true,
+            Unjudged::Booted { .. } => true,
             // A fleet that was founded from a backup has had no schema change, and the key may be the old fleet's.
             Unjudged::Lost(_) | Unjudged::TooOld => way == Way::Claim && changed != 0,
             _ => false,
         };
         // Only a schema change makes the same statements take another way. A node that lags keeps the old schema for
-        // any length of time, so a claim's key proves nothing by being younger than the change.
+        // any length of time, so a claim's key must also be younger than this disk's copy of the change.
         Ok(match request.filter(|_| way == Way::Claim) {
             _ if !may_be_new || made <= changed + AGREEMENT => true,
+            _ if why == (Unjudged::Booted { kept_schema: true }) => false,
             Some(request) => !self.was_always_a_claim(request).await?,
             None => false,
         })

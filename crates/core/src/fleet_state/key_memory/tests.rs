@@ -83,7 +83,7 @@ fn a_key_from_before_a_boot_is_refused_for_good_even_by_a_lone_node() {
         let judge = |made| memory.judge(made, at(2 * NOW), &state);
         assert_eq!(
             [Some(NOW - 1), Some(NOW), None].map(judge),
-            [Err(Unjudged::Booted), Ok(()), Ok(())]
+            [Err(Unjudged::Booted { kept_schema: true }), Ok(()), Ok(())]
         );
     }
 }

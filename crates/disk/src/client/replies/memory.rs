@@ -99,6 +99,19 @@ impl Witness {
         note_of(memory).map(Some)
     }
 
+    /// Notes in the open batch that the replica has another schema, if so. Before the run has begun, its start does that. The log
+    /// has no such note, since its loss only makes the node more careful.
+    pub fn note_schema(self, replica: &mut Replica, now: impl Fn() -> Micros) -> Result<(), Error> {
+        let Replica { fleet_state, key_memory, .. } = &*replica;
+        let outdated = key_memory.as_ref().filter(|it| !it.knows_schema(fleet_state));
+        let Some(mut memory) = outdated.filter(|_| self.began(fleet_state).is_some()).cloned()
+        else {
+            return Ok(());
+        };
+        memory.note_schema(fleet_state, now().max(fleet_state.clock()));
+        replica.save_note(&note_of(&memory)?)
+    }
+
     /// Tells a staged file, in its open batch, that a snapshot takes its node from `held` to `next`.
     pub fn note_snapshot(
         self,
@@ -116,6 +129,9 @@ impl Witness {
         if next.next_key_to_go() != held.next_key_to_go() {
             // The node has not seen which migrations' keys were pushed out.
             memory.drop_before(now);
+        }
+        if began.is_some() {
+            memory.note_schema(next, now.max(next.clock()));
         }
         if memory != before {
             store(db, &memory)?;
@@ -186,7 +202,7 @@ pub fn refusal(key: &str, why: Unjudged) -> ApiError {
             (seconds(left) / 60.0).ceil()
         ),
         Unjudged::Lost(_) | Unjudged::TooOld => "that key is older than its memory".into(),
-        Unjudged::Booted => {
+        Unjudged::Booted { .. } => {
             "that key is from before its machine booted, and its disk may be an old image".into()
         }
         Unjudged::Timeless => {

@@ -240,6 +240,56 @@ fn a_key_that_went_with_the_disk_does_not_run_again_on_an_old_image() {
 }
 
 #[test]
+fn a_booted_node_runs_older_claims_if_it_had_the_schema_before_their_keys() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, mark) = (fleet.n(2), mark_of(&fleet.n(2)));
+    node.migrate("CREATE TABLE plain (id INT PRIMARY KEY)").ok();
+    with_accounts(&node);
+    replace_accounts(&node, LINEARIZABLE);
+    // Clocks count as equal within a second.
+    let (claim, guarded, later) = (key_ahead_by(2000), key_ahead_by(2000), key_ahead_by(2500));
+    let insert = "INSERT INTO plain VALUES (0)";
+    eventually("its time has come", || node.write_keyed(&later, "", insert).status == 200);
+    fleet.kill("n2").unwrap();
+    fs::remove_file(mark).unwrap();
+    fleet.start("n2").unwrap();
+    node.await_health();
+    decided(&node, &claim, DEPOSIT).ok();
+    let guard = json!({"query": "SELECT 1 FROM accounts", "expect_rows": 1});
+    let body = json!([guard, "INSERT INTO plain VALUES (1)"]).to_string();
+    eventually("the guarded write has run", || {
+        let request = node.agent.post(format!("{}/v1/transactions", node.url));
+        let reply = Reply::of(request.header("Idempotency-Key", &guarded).send(&body));
+        assert!(matches!(reply.status, 200 | 500 | 503), "{reply:?}");
+        reply.status == 200
+    });
+}
+
+#[test]
+fn an_old_image_runs_no_key_again_that_met_the_old_schema_after_the_change() {
+    let fleet = TestFleet::up(3, 1);
+    let (node, home, image) = (fleet.n(2), dir(&fleet, "n2"), fleet.dir().join("image"));
+    let mark = mark_of(&node);
+    crate::members::await_voters(&fleet, 3);
+    with_accounts(&node);
+    fleet.converge();
+    take_image(&fleet, "n2", &image);
+    fleet.partition("n2").unwrap();
+    let other = fleet.n(0);
+    let table = format!("CREATE TABLE accounts (id INT PRIMARY KEY, balance INT) {LINEARIZABLE}");
+    other.migrate(&format!("DROP TABLE accounts; {table}")).ok();
+    let key = key_ahead_by(2000);
+    eventually("it has run as a plain write", || node.write_keyed(&key, "", DEPOSIT).status == 200);
+    fleet.kill("n2").unwrap();
+    fs::remove_file(mark).and_then(|()| fs::remove_dir_all(&home)).unwrap();
+    fs::rename(&image, &home).unwrap();
+    fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
+    super::write_once_judged(&node, "once the doubt has ended", "", ADD).ok();
+    fleet.converge();
+    decided(&node, &key, DEPOSIT).refused(409, "conflict", "cannot tell");
+}
+
+#[test]
 fn no_query_or_backup_shows_the_rows_that_a_claim_returned() {
     let fleet = fleet(1);
     let (node, key, backup) = (fleet.n(0), new_key(), fleet.dir().join("backup.db"));

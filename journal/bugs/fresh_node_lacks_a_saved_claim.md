@@ -6,7 +6,7 @@
 
 **Cause.** Staleness compared positions, which left out the bundles that voters had saved and not applied.
 
-**Fix.** A voter's position now includes its last saved claim, so its answer counts only once the asker has applied that. If the claim is dropped, a later answer takes that one's place. No message has changed, so a node of 0.6.0 gains too when it asks a newer voter.
+**Fix.** A voter's answer now names its last saved claim, and counts only once the asker has applied that. If the claim is dropped, a later answer takes that one's place. [Liveness goes by a figure without such claims](saved_claim_keeps_dead_holder_routed.md).
 
 A voter is also its own witness, but now only as of the last time by which it has applied all that it had saved. It cannot simply stop counting itself while it has such a claim: under steady claims, two voters of three would then never be fresh.
 

@@ -139,9 +139,14 @@ impl Engine {
         self.consensus.all_heard_at(&self.node.durable).map(|at| now.saturating_sub(at))
     }
 
-    /// How long ago it last held all that a majority of the voters did. `None` if it has not since
+    /// How long ago it last held all that a majority of the voters had applied or saved. `None` if it has not since
     /// it started.
     pub fn staleness(&self, now: Now) -> Option<Micros> {
+        self.freshness.staleness_with_claims(&self.node, &self.consensus, now)
+    }
+
+    /// The same without saved claims, which may be stuck though it is in touch with the voters.
+    fn behind_voters(&self, now: Now) -> Option<Micros> {
         self.freshness.staleness(&self.node, &self.consensus, now)
     }
 
@@ -155,20 +160,19 @@ impl Engine {
         self.handover.held_by_peers(&self.node)
     }
 
-    /// Whether each member is alive, given this node's staleness. One of which
-    /// it cannot tell is left out.
-    pub fn liveness(&self, staleness: Option<Micros>) -> BTreeMap<MemberId, bool> {
-        self.liveness.verdicts(&self.node, staleness)
+    /// Whether each member is alive. One of which it cannot tell is left out.
+    pub fn liveness(&self, now: Now) -> BTreeMap<MemberId, bool> {
+        self.liveness.verdicts(&self.node, self.behind_voters(now))
     }
 
     /// Whether that has caught up with every member since this node started or was cut off.
-    pub fn has_judged_members(&self, staleness: Option<Micros>) -> bool {
-        self.liveness.has_judged_all(staleness)
+    pub fn has_judged_members(&self, now: Now) -> bool {
+        self.liveness.has_judged_all(self.behind_voters(now))
     }
 
     /// What holders of leases and janitors go by. Ask several times a second while there are any.
     pub fn outlook(&mut self, now: Now) -> Outlook {
-        let staleness = self.staleness(now);
+        let staleness = self.behind_voters(now);
         let outlook = duty::outlook(&mut self.node, &self.liveness, now, staleness);
         self.settle(now.steady);
         outlook

@@ -102,18 +102,7 @@ impl FleetState {
         self.position_of(self.telling_writes())
     }
 
-    /// The same with a write that it has yet to apply, if there is one.
-    pub fn position_with(&self, write: Option<HlcTimestamp>) -> Position {
-        let mut writes = self.telling_writes();
-        if let Some(HlcTimestamp { time, origin }) = write {
-            writes.retain(|(id, _)| *id != origin);
-            writes
-                .insert(writes.partition_point(|it| it.0 < origin), (origin, LastWrite::by(time)));
-        }
-        self.position_of(writes)
-    }
-
-    /// Its position without one origin's, for a token that names that origin's latest write anyway.
+    /// The same without one origin's, for a token that names that origin's latest write anyway.
     pub fn position_without(&self, origin: OriginId) -> Position {
         let mut writes = self.telling_writes();
         writes.retain(|(id, _)| *id != origin);

@@ -104,11 +104,11 @@ impl Running {
 
     /// Whether each member is alive. One of which this node cannot tell is left out.
     pub fn liveness(&self) -> BTreeMap<MemberId, bool> {
-        self.engine.liveness(self.engine.staleness(self.clock.now()))
+        self.engine.liveness(self.clock.now())
     }
 
     pub fn has_judged_members(&self) -> bool {
-        self.engine.has_judged_members(self.engine.staleness(self.clock.now()))
+        self.engine.has_judged_members(self.clock.now())
     }
 
     pub fn outlook(&mut self) -> Outlook {

@@ -170,14 +170,14 @@ impl World {
 
     /// What a running host's members table would say.
     pub fn liveness(&mut self, host: Host) -> BTreeMap<MemberId, bool> {
-        let staleness = self.staleness(host);
-        self.run_mut(host).engine.liveness(staleness)
+        let now = self.clocks(host);
+        self.run_mut(host).engine.liveness(now)
     }
 
     /// Whether a running host would pass a check of its staleness, as far as that table goes.
     pub fn has_judged_members(&mut self, host: Host) -> bool {
-        let staleness = self.staleness(host);
-        self.run_mut(host).engine.has_judged_members(staleness)
+        let now = self.clocks(host);
+        self.answers(host) && self.run_mut(host).engine.has_judged_members(now)
     }
 
     /// Tells a host that has just started of the deaths that its last run knew.

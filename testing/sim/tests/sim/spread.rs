@@ -1,6 +1,7 @@
 //! `wait` and `stale_seconds` say what is so, and say it soon.
 
 mod one_way;
+mod saved_claims;
 mod schema;
 
 use meshrow_core::ids::{MILLI, SECOND};

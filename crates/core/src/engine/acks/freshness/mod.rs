@@ -3,7 +3,7 @@
 //! The node is fresh as of time T if it holds all that a majority of the voters held at T. To find
 //! such a time, it asks peers for their positions. Once it has reached a peer's position, it holds
 //! all that the peer held when the question was sent. No two clocks need to agree on the time of
-//! day. A voter's position includes the claims that it has only saved, since those may have been acknowledged.
+//! day. The figure that clients get also counts the [`claims`] that voters have only saved.
 //!
 //! The voters cannot answer every node of a large fleet. So one node of each group asks them. The
 //! others ask that one, which also says how stale it is itself. A node that is not kept fresh in
@@ -12,11 +12,13 @@
 //! A position grows with the fleet, so few of them may cross a thin link. Asking less never makes a node
 //! seem fresher than it is.
 
+mod claims;
 mod elapsed;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use self::claims::{Claims, is_in_doubt};
 use self::elapsed::Elapsed;
 use crate::consensus::{Consensus, majority};
 use crate::engine::Now;
@@ -26,7 +28,7 @@ use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::term::Bundle;
 use crate::wire::Message;
 use crate::wire::abridged::WORTH_ABRIDGING;
-use crate::wire::freshness::{Answer, PeerTime, Question};
+use crate::wire::freshness::{Answer, Extra, PeerTime, Question, SavedClaims};
 
 const PERIOD: Micros = SECOND;
 /// How often positions that have not been reached are looked at again.
@@ -52,10 +54,7 @@ pub struct Freshness {
     reached: BTreeMap<MemberId, Said>,
     /// Answers whose positions have not been reached, oldest first.
     ahead: BTreeMap<MemberId, VecDeque<(Said, Awaited)>>,
-    /// It has applied all the claims that it had saved by then.
-    applied_at: Option<Micros>,
-    /// The next such time, and the last claim by then.
-    applying: Option<(Micros, Arc<Bundle>)>,
+    claims: Claims,
     /// The voters with thin links, and until when that counts.
     spared: BTreeMap<MemberId, Micros>,
     ask_at: Micros,
@@ -69,6 +68,7 @@ struct Said {
     decree: (u64, u64),
     stale: Option<Micros>,
     may_share_seat: bool,
+    claims: SavedClaims,
 }
 
 impl Freshness {
@@ -92,33 +92,43 @@ impl Freshness {
                 *latest = std::cmp::max_by_key(*latest, said, |it| it.asked_at);
                 let fresh_at = said.stale.and_then(|stale| said.asked_at.checked_sub(stale));
                 self.fresh_at = self.fresh_at.max(fresh_at);
+                self.claims.add(*peer, said);
             }
             !answers.is_empty() && fleet_state.member(*peer).is_some()
         });
         self.reached.retain(|peer, _| fleet_state.member(*peer).is_some());
         self.clock.keep_only(|peer| fleet_state.member(peer).is_some());
         let time = self.clock.read(now);
-        let applied = self.applying.take_if(|(_, claim)| !is_in_doubt(claim, fleet_state));
-        self.applied_at = self.applied_at.max(applied.map(|(at, _)| at));
-        match me.claim {
-            Some(claim) => _ = self.applying.get_or_insert((time, claim.clone())),
-            None => self.applied_at = Some(time),
-        }
+        self.claims.look(time, me, fleet_state);
         self.fresh_at = self.fresh_at.max(self.by_voters(time, me, fleet_state));
-        let is_waiting = !self.ahead.is_empty() || self.applying.is_some();
+        self.claims.fresh_at = self.fresh_with_claims(time, me, fleet_state);
+        let is_waiting = !self.ahead.is_empty() || self.claims.is_waiting();
         self.look_at = is_waiting.then_some(now.steady + LOOK);
     }
 
     fn by_voters(&self, time: Micros, me: Me, fleet_state: &FleetState) -> Option<Micros> {
+        self.by_majority(&self.reached, Some(time), me, fleet_state)
+    }
+
+    fn fresh_with_claims(&self, time: Micros, me: Me, fleet_state: &FleetState) -> Option<Micros> {
+        let own = self.claims.applied_by(time, me);
+        self.claims.fresh_at.max(self.by_majority(&self.claims.reached, own, me, fleet_state))
+    }
+
+    /// The latest time for which most voters vouch, by the others' answers and by its `own` word.
+    fn by_majority(
+        &self,
+        reached: &BTreeMap<MemberId, Said>,
+        own: Option<Micros>,
+        me: Me,
+        fleet_state: &FleetState,
+    ) -> Option<Micros> {
         if self.doubted(me.id, fleet_state).next().is_some() {
             return None;
         }
         let held_at = |id: &MemberId| match *id == me.id {
-            true => {
-                let held_at = if me.claim.is_some() { self.applied_at } else { Some(time) };
-                held_at.filter(|_| me.is_witness).map(|at| (at, me.may_share_seat))
-            }
-            false => self.reached.get(id).map(|said| (said.asked_at, said.may_share_seat)),
+            true => own.filter(|_| me.is_witness).map(|at| (at, me.may_share_seat)),
+            false => reached.get(id).map(|said| (said.asked_at, said.may_share_seat)),
         };
         let seats = fleet_state.voters().len();
         let mut times: Vec<_> = fleet_state.voters().iter().filter_map(held_at).collect();
@@ -154,11 +164,24 @@ struct Me<'a> {
 }
 
 impl Freshness {
+    /// By what the voters have applied. It tells whether the node is in touch with them, and keeps up.
     pub fn staleness(&self, node: &Node, consensus: &Consensus, now: Now) -> Option<Micros> {
         let time = self.clock.at(now);
         let by_voters = self.by_voters(time, as_witness(node, consensus), &node.durable);
         let fresh_at = self.fresh_at.max(by_voters).filter(|_| node.is_ready())?;
         Some(time.saturating_sub(fresh_at))
+    }
+
+    /// By what they have applied or saved. It tells how old an acknowledged write may be that the node lacks.
+    pub fn staleness_with_claims(
+        &self,
+        node: &Node,
+        consensus: &Consensus,
+        now: Now,
+    ) -> Option<Micros> {
+        let time = self.clock.at(now);
+        let fresh_at = self.fresh_with_claims(time, as_witness(node, consensus), &node.durable);
+        Some(time.saturating_sub(fresh_at.filter(|_| node.is_ready())?))
     }
 
     pub fn doubted_voters(&self, node: &Node) -> Vec<MemberId> {
@@ -232,14 +255,22 @@ impl Freshness {
     ) -> Option<Message> {
         let me = as_witness(node, consensus);
         (node.is_ready() && me.is_witness).then(|| {
+            let stale = self.staleness(node, consensus, now);
+            let claims = SavedClaims {
+                last: me.claim.map(|it| it.stamp),
+                stale: self.staleness_with_claims(node, consensus, now),
+            };
             Message::Position(Answer {
                 question,
-                position: node.durable.position_with(me.claim.map(|it| it.stamp)),
+                position: node.durable.position(),
                 decree: (node.durable.decree_number(), node.durable.latest_digest()),
-                stale: self.staleness(node, consensus, now),
+                stale,
                 time: PeerTime { run: node.origin.0 as u32, steady: now.steady },
                 may_share_seat: node.may_share_seat(),
-                has_thin_link: are_positions_dear(node, now.steady),
+                extra: Extra {
+                    has_thin_link: are_positions_dear(node, now.steady),
+                    claims: (claims != SavedClaims { last: None, stale }).then_some(claims),
+                },
             })
         })
     }
@@ -261,7 +292,7 @@ impl Freshness {
         {
             return;
         }
-        if answer.has_thin_link {
+        if answer.extra.has_thin_link {
             freshness.spared.insert(peer, now.steady + SPARING);
         }
         let in_step = freshness.clock.compare(peer, time, asked_at, heard_at);
@@ -271,6 +302,8 @@ impl Freshness {
         }
         // A peer that stood still may not know that yet.
         let stale = stale.filter(|stale| *stale <= in_step);
+        let mut claims = answer.extra.claims.unwrap_or(SavedClaims { last: None, stale });
+        claims.stale = claims.stale.filter(|stale| *stale <= in_step);
         let answers = freshness.ahead.entry(peer).or_default();
         if answers.len() == MAX_AHEAD {
             // Those that are left stay spread over all the time for which the node is behind.
@@ -278,7 +311,7 @@ impl Freshness {
             (1..MAX_AHEAD - 1).min_by_key(gap).and_then(|at| answers.remove(at));
         }
         answers.push_back((
-            Said { asked_at, decree, stale, may_share_seat },
+            Said { asked_at, decree, stale, may_share_seat, claims },
             Awaited::new(position.into()),
         ));
         freshness.look(now, me, &node.durable);
@@ -288,26 +321,19 @@ impl Freshness {
     }
 
     fn review_start(&self, node: &mut Node, consensus: &Consensus, now: Now) {
-        let stale = self.fresh_at.map(|at| self.clock.at(now).saturating_sub(at));
-        let is_fresh_since = |at| stale.is_some_and(|stale| stale <= now.steady - at);
-        node.reboot.take_if(|it| is_fresh_since(it.at));
+        let is_since = |fresh_at: Option<Micros>, at: Micros| {
+            fresh_at.is_some_and(|it| self.clock.at(now).saturating_sub(it) <= now.steady - at)
+        };
+        node.reboot.take_if(|it| is_since(self.claims.fresh_at, it.at));
         // A voter recovers its votes only from those that know its address.
         let is_known = consensus.recovered() || !node.may_share_seat();
-        node.moved_at.take_if(|at| is_known && is_fresh_since(*at));
+        node.moved_at.take_if(|at| is_known && is_since(self.fresh_at, *at));
     }
 }
 
 /// Whether its region has a thin link, and the fleet so many origins that positions matter there.
 fn are_positions_dear(node: &Node, now: Micros) -> bool {
     node.overlay.has_thin_link(now) && node.durable.origins().len() >= WORTH_ABRIDGING
-}
-
-/// Whether a saved claim may have been acknowledged, and this node lacks it. A sole voter publishes it before anybody is
-/// answered, and an operator who breaks a term gives up its last claims.
-fn is_in_doubt(claim: &Bundle, fleet_state: &FleetState) -> bool {
-    fleet_state.lacks_bundle(claim)
-        && !fleet_state.is_term_broken()
-        && fleet_state.term().is_some_and(|it| it.acceptors.len() > 1)
 }
 
 fn as_witness<'a>(node: &'a Node, consensus: &Consensus) -> Me<'a> {

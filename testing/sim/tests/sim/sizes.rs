@@ -6,6 +6,7 @@
 
 mod calm;
 mod cost;
+mod freshness;
 mod reports;
 mod starts;
 

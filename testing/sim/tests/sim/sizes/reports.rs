@@ -1,6 +1,7 @@
 //! Reports stay short, however many runs await a seal.
 
 use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_core::wire::{Envelope, Message};
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Pad, Upsert};
 use meshrow_sim::world::{Mode, World};
@@ -33,6 +34,39 @@ fn rolling_restarts_cost_the_same_however_long_a_member_is_away() -> Outcome {
     println!("{logged:?}");
     assert!(late < early * 5 / 4, "each restart logged this many dependencies: {logged:?}");
     world.settle().map(drop)
+}
+
+/// The longest frame of some kind that is sent during an event.
+fn longest(
+    world: &mut World,
+    kind: fn(&Message) -> bool,
+    event: impl FnOnce(&mut World) -> Outcome,
+) -> Outcome<usize> {
+    world.tap = Some(Vec::new());
+    event(world)?;
+    let frames = world.tap.take().into_iter().flatten().map(|(_, frame)| frame);
+    let of_kind = frames.filter(|frame| kind(&Envelope::decode(frame).unwrap().message));
+    Ok(of_kind.map(|frame| frame.len()).max().unwrap_or(0))
+}
+
+#[test]
+fn known_issue_vectors_grow_with_restarts_while_a_member_is_away() -> Outcome {
+    let world = &mut crowd(meshrow_seeds::seed(0), 4, 6)?;
+    let others = by_seat(world).1;
+    world.kill(others[0]);
+    let is_whole = |it: &_| matches!(it, Message::VersionVector { .. });
+    let is_abridged = |it: &_| matches!(it, Message::Abridged { .. });
+    let round = |_| {
+        let starting = longest(world, is_whole, |world| roll(world, &others[1..]).map(drop))?;
+        Ok([starting, longest(world, is_abridged, |world| world.run(3 * SECOND))?])
+    };
+    let bytes = (0..8).map(round).collect::<Outcome<Vec<_>>>()?;
+    println!("{bytes:?}");
+    // Vectors are abridged by the sixth round.
+    let ([starting, routine], restarts) = (bytes[5], 2 * others[1..].len());
+    assert!(routine > 0 && bytes[7][1] >= routine + restarts, "{bytes:?}");
+    assert!(bytes[7][0] >= starting + 8 * restarts, "{bytes:?}");
+    Ok(())
 }
 
 #[test]

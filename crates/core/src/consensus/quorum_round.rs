@@ -8,8 +8,8 @@ use crate::ids::{MILLI, MemberId, Micros};
 
 /// Longer than a round trip between any two regions plus a sync.
 const RESEND: Micros = 500 * MILLI;
-/// A question often overtakes the decree before it. It is repeated this much later, this many times.
-const OVERTAKEN: (Micros, u8) = (50 * MILLI, 4);
+/// A question often overtakes the decree before it. It is repeated after these delays, the first of which is about a sync.
+const OVERTAKEN: [Micros; 5] = [5 * MILLI, 50 * MILLI, 50 * MILLI, 50 * MILLI, 50 * MILLI];
 
 #[derive(Debug)]
 pub(super) struct QuorumRound {
@@ -72,12 +72,11 @@ impl QuorumRound {
             self.answers.insert(from, answer.clone());
         } else {
             self.elsewhere.insert(from, answer.vote.slot);
-            let soon = self.sent_at + OVERTAKEN.0;
             if answer.vote.slot == self.question.slot - 1
-                && soon < self.resend_at
-                && self.hurried < OVERTAKEN.1
+                && let Some(delay) = OVERTAKEN.get(usize::from(self.hurried))
+                && self.sent_at + delay < self.resend_at
             {
-                (self.resend_at, self.hurried) = (soon, self.hurried + 1);
+                (self.resend_at, self.hurried) = (self.sent_at + delay, self.hurried + 1);
             }
         }
     }

@@ -6,13 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::engine::delivery::inbox::{Inbox, Needs};
+use crate::engine::delivery::inbox::{Inbox, Needs, Start};
 use crate::engine::node::Circle;
 use crate::engine::node::Outbox;
 use crate::engine::sync::fetchers::Fetchers;
 use crate::engine::sync::planner::{Answer, Planner};
 use crate::engine::sync::pulls::{Crossing, Pulls};
-use crate::engine::sync::refill::{Refill, Start};
+use crate::engine::sync::refill::Refill;
 use crate::engine::sync::views::{MAX_VIEWS, VIEW_LIFE, View, Views, by_distance};
 use crate::engine::{Lane, MAX_PUSHED_TXN_BYTES, Want};
 use crate::fleet_state::FleetState;

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use super::fetchers::{Fetchers, region_of};
 use crate::engine::Want;
-use crate::engine::delivery::inbox::{Inbox, Needs};
+use crate::engine::delivery::inbox::{Inbox, Needs, Start};
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND};
 use crate::wire::Rest;
 
@@ -63,14 +63,6 @@ struct Run {
     gained_at: Micros,
     /// Most who write were on the other side, so few could wait for what this node builds on the backlog.
     is_outnumbered: bool,
-}
-
-/// Where a refill stands, for the pace at which its backlog is applied.
-#[derive(Clone, Copy, Debug)]
-pub struct Start {
-    /// All nodes of a side see the first pushes at about this time.
-    pub at: Micros,
-    pub keeps_pace: bool,
 }
 
 impl Refill {

@@ -12,7 +12,6 @@
 use std::collections::BTreeSet;
 
 use super::Inbox;
-use crate::engine::sync::refill::Start;
 use crate::fleet_state::{FleetState, Origin};
 use crate::ids::{Address, HlcTimestamp, Micros, OriginId, SECOND};
 use crate::rows::EffectReader;
@@ -41,6 +40,14 @@ const FAIR_SAMPLE: u64 = 50_000;
 const USUAL_ROW_BYTES: u64 = 50;
 /// Counting stops here, so that it never takes long.
 const MOST_COUNTED: u64 = 20_000;
+
+/// Where a refill stands, for the pace at which its backlog is applied.
+#[derive(Clone, Copy, Debug)]
+pub struct Start {
+    /// All nodes of a side see the first pushes at about this time.
+    pub at: Micros,
+    pub keeps_pace: bool,
+}
 
 #[derive(Debug, Default)]
 pub struct Pace {

@@ -243,6 +243,8 @@ fn a_seal_is_no_proof_for_members_that_have_booted_from_older_images() {
     // Those that boot cut off take it for a power cut, and answer.
     for (size, is_cut) in [(2, false), (3, false), (5, false), (2, true), (3, true), (5, true)] {
         play_with(size, &Settings { log_limit: 2, ..Settings::default() }, |world| {
+            // An image of a joiner that has yet to start would be no member's.
+            world.until("answering", |world| world.hosts().all(|host| world.answers(host)))?;
             let images = Vec::from_iter((1..size).map(|host| (host, world.disk(host).clone())));
             world.commit(0, Upsert(1, 7))?;
             world.prune(0)?;

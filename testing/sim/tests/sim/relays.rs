@@ -13,7 +13,7 @@ const MB: usize = 1_000_000;
 
 /// Plays a history on a fleet whose uplinks carry this many bytes a second.
 fn play((nodes, regions): (usize, usize), uplink: u64, history: impl Fn(&mut World) -> Outcome) {
-    for seed in 0..2 {
+    for seed in meshrow_seeds::seeds(0..2) {
         let places = meshrow_geo::regions()[..regions].iter().cycle().take(nodes);
         let trace = std::env::var("MESHROW_SIM_TRACE").map_or(0, |level| level.parse().unwrap());
         let mut world =
@@ -451,14 +451,21 @@ fn a_node_that_gets_decrees_late_prunes_although_their_publishers_long_write_is_
 }
 
 #[test]
-#[should_panic(expected = "µs, and")]
 fn known_issue_a_backlog_that_takes_a_link_twelve_seconds_reaches_many_regions_late() {
     play((30, 30), 250_000, |world| {
         let cut = world.isolate(&[ORIGIN]);
         let last = write(world, ORIGIN, 60, 50_000, 30 * MILLI)?;
         world.run(6 * SECOND)?;
         world.network.heal(cut);
-        spreads(world, last, 30, usize::MAX)
+        let lacking = |world: &World| {
+            world.hosts().filter(|host| !world.disk(*host).fleet_state.holds(last)).count()
+        };
+        world.run(30 * SECOND)?;
+        assert!(lacking(world) > 0);
+        // On one seed in eight, the last few take over a minute.
+        world.run(30 * SECOND)?;
+        assert!(lacking(world) <= 5, "{} nodes lack it", lacking(world));
+        world.until("spread", |world| lacking(world) == 0)
     });
 }
 

@@ -7,7 +7,7 @@ use super::links::DATAGRAM_LIFE;
 use super::scenario::{Scenario, Script, Write};
 
 /// What a transaction adds to its rows, so that one copy is a third of all that an open link carries.
-const WRAPPING: usize = 110;
+pub(super) const WRAPPING: usize = 110;
 /// A longer transaction is not a part of the steady writes.
 const SMALL_BYTES: usize = 32 << 10;
 

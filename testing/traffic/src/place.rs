@@ -10,6 +10,7 @@ use meshrow_core::wire::{Envelope, Message};
 use meshrow_core::writer::Replication;
 
 use super::World;
+use super::bad_links::WRAPPING;
 use super::gate::{Gate, Outcome, Passage};
 use super::history::{address, node_at};
 use super::links::{Fate, Wire};
@@ -74,6 +75,9 @@ pub struct Place {
     pub wire_bytes_in: u64,
     /// Of the writes that had a bad link to cross.
     pub lag_over_bad_links: Histogram,
+    /// Bytes of the writes that its nodes applied from beyond its thin link, once for each node, and
+    /// when the last was.
+    pub applied_over_thin_link: (usize, Micros),
     gates: Option<[Gate<Onward>; 2]>,
 }
 
@@ -111,6 +115,7 @@ impl Place {
             imported: 0,
             wire_bytes_in: 0,
             lag_over_bad_links: Histogram::default(),
+            applied_over_thin_link: (0, 0),
             gates: script.link_mbit(place).map(|mbit| {
                 mbit.map(|mbit| Gate::new(mbit, script.setup.bad_links.queue_millis * MILLI))
             }),
@@ -241,6 +246,10 @@ impl Place {
         let (script, write) = (&world.script, &world.script.writes[index]);
         if script.ails(node.id, write.due).is_some() {
             node.tally.lag_while_ill.add(self.queue.now() - write.due);
+        }
+        if script.is_thin(node.id, write.due) && script.crosses_bad_link(write, node.id) {
+            let bytes = self.applied_over_thin_link.0 + write.effects.len() + WRAPPING;
+            self.applied_over_thin_link = (bytes, self.queue.now());
         }
         if script.measured().contains(&write.due) && script.counts_at(node.id, write) {
             let lag = self.queue.now() - write.due;

@@ -193,6 +193,9 @@ pub struct Report {
     /// At p50, p99 and p99.9, of the writes that had a bad link to cross and that arrived.
     #[serde(default)]
     pub lag_over_bad_links: [Option<f64>; 3],
+    /// The share of thin links' room inwards that brought one copy of a write, until the last came.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub use_of_thin_links: Option<f64>,
     pub fleet_frames_per_second: f64,
     pub fleet_pulls_per_second: f64,
     /// Connections that were begun for a frame, and not in readiness.
@@ -286,6 +289,7 @@ impl Report {
             copies_into_region: round(imported / stream / (peopled - 1.0).max(1.0)),
             mbit_into_region: round(wire_bytes_in * 8e-6 / seconds / peopled),
             lag_over_bad_links: over_bad.fold(Histogram::default(), Histogram::merge).percentiles(),
+            use_of_thin_links: use_of_thin_links(script, places).map(round),
             fleet_frames_per_second: (sum(|t| t.frames_in) / seconds).round(),
             fleet_pulls_per_second: (sum(|t| t.pulls_served) / seconds).round(),
             fleet_dials: sum(|t| t.dials),
@@ -299,6 +303,18 @@ impl Report {
             timeline: timeline(places),
         }
     }
+}
+
+fn use_of_thin_links(script: &Script, places: &[Place]) -> Option<f64> {
+    let (mut used, mut room) = (0.0, 0.0);
+    for (at, place) in places.iter().enumerate().filter(|(_, place)| !place.nodes.is_empty()) {
+        if let Some([_, inwards]) = script.link_mbit(at) {
+            let (bytes, until) = place.applied_over_thin_link;
+            used += bytes as f64 * 8e-6 / place.nodes.len() as f64;
+            room += inwards * until.saturating_sub(script.turn()) as f64 / SECOND as f64;
+        }
+    }
+    (room > 0.0).then(|| used / room)
 }
 
 fn timeline(places: &[Place]) -> Vec<(f64, Option<usize>)> {

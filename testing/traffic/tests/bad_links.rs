@@ -49,10 +49,32 @@ fn one_nodes_load_crosses_a_thin_link_once_and_delays_no_other_origin() {
     assert!(report.snapshots == 0 && report.copies_into_region < 2.0, "{report:?}");
 }
 
+/// Runs with a link that has room for 0.8 copies. One says little: its seed decides on which side the
+/// busiest origin is, and any change in the order of messages moves its lag by a second or two.
+fn overloaded(seeds: u64) -> Vec<Report> {
+    let run = |seed| play(&format!("--scenario thin --room 0.8 --seconds 16 --seed {seed}"));
+    (1..=seeds).map(run).collect()
+}
+
+fn mean(reports: &[Report], figure: fn(&Report) -> Option<f64>) -> f64 {
+    let figures = Vec::from_iter(reports.iter().map(|it| figure(it).unwrap()));
+    println!("{figures:?}");
+    figures.iter().sum::<f64>() / figures.len() as f64
+}
+
 #[test]
 fn a_link_that_cannot_carry_one_copy_is_used_for_one() {
-    let report = play("--scenario thin --room 0.8 --seconds 16");
-    assert!(report.snapshots == 0 && report.lag_over_bad_links[0] < Some(6000.0), "{report:?}");
+    let reports = overloaded(12);
+    assert!(reports.iter().all(|it| it.snapshots == 0), "{reports:?}");
+    assert!(mean(&reports, |it| it.lag_over_bad_links[0]) < 5500.0);
+    // With two copies it could not be over a half.
+    assert!(mean(&reports, |it| it.use_of_thin_links) > 0.6);
+}
+
+/// If the link carried one copy in order, the median would be under 2 s.
+#[test]
+fn known_issue_writes_cross_a_link_that_cannot_carry_one_copy_later_than_it_allows() {
+    assert!(mean(&overloaded(4), |it| it.lag_over_bad_links[0]) > 3000.0);
 }
 
 #[test]

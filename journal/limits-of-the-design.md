@@ -57,7 +57,7 @@ That the larger side goes on serving is a trade-off. Were all to refuse, one bit
 
 In one history, a fleet loses power at some moment, and a minority never returns. In the other, the majority's disks are imaged at that moment, the fleet runs on, and the images later boot out of the minority's reach.
 The disks and all messages are the same. Only the clock differs, and a power cut may last any time. The first fleet must still serve, so the second shows old rows.
-One voter's image is no longer enough, since [a majority needs one voter more](one-more-voter.md). But two are. Of seven voters, let two images boot with three voters that were cut off since the images were taken. That is the first history, with two voters lost. Only waiting for every voter would tell them apart.
+One voter's image is no longer enough, since [a majority needs one voter more](one-more-voter.md). But two are. Of seven voters, let two images boot with three voters that were cut off since the images were taken. That is the first history, with two voters lost. Only waiting for every voter tells them apart, and [nodes now do that](bugs/images_of_two_voters_show_old_rows.md).
 
 Any image can also lack a write that only a minority of the voters has. In the twin history that write never reached the node, and that minority is lost. The node must serve in the twin, and may not ask a peer before it shows a write.
 

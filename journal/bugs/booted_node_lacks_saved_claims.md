@@ -14,6 +14,6 @@
 
 **A hole in that fix.** An independent test, run by a model, restarted the process during the wait, which was only in memory. The node then answered at once. Now it saves its disk as unvouched until the wait is over, so the next run asks the voters again. `a_booted_nodes_wait_for_saved_claims_outlasts_a_restart` shows that.
 
-**Still open.** The node waits for any claim that one voter names, even if no majority can have saved it. So two voters that boot beside a dead one can answer nothing until it returns. Counting the answers is not enough: with the dead voter, two that name the claim may have been a majority. `known_issue_a_failed_claim_keeps_two_voters_that_boot_waiting_for_a_dead_one` shows it.
+**Two boots beside a dead voter.** Of five voters, two that booted beside a dead one answered nothing if a claim had failed meanwhile. They [must wait in any case](images_of_two_voters_show_old_rows.md), since both could be images. `two_voters_that_boot_beside_a_dead_one_answer_once_it_is_back_whether_or_not_a_claim_failed` shows the wait and its end.
 
 **Tests.** `a_leader_that_returns_on_an_old_or_empty_disk_shows_its_last_claim` and `voters_that_all_boot_decide_on_their_saved_claims_before_they_answer`, in the simulator.

@@ -6,7 +6,7 @@
 
 **Cause.** A node takes the rest of an ended origin only when a report depends on it. The holders had written none, and were starting. The gate skips such writes, because their holder may be waiting for this node's start.
 
-**Fix.** The node still writes its start, and its report once enough peers hold that. But it answers only when it has what voters held of retired members' origins. Every holder reports without waiting for those writes, so no two wait for each other. If a holder never reports, the node needs to be level with as many voters as after any boot.
+**Fix.** The node still writes its start, and its report once enough peers hold that. But it answers only when it has what voters held of retired members' origins. Every holder reports without waiting for those writes, so no two wait for each other. If a holder never reports, the node needs to be level with enough proven voters to meet every majority.
 
 | Option | Verdict |
 |---|---|
@@ -14,6 +14,6 @@
 | Wait for the rest of every ended origin | Built. An image then waited for the refused runs of other images, until those were cast out |
 | **Wait for retired members' origins** | Chosen. A restart's first transaction already depends on its member's earlier runs |
 
-**What is left.** A holder that starts at a new address is not waited for, since it reports only after a decree that may need this node. `known_issue_an_image_lacks_a_retired_members_last_writes_while_their_holders_move` shows that.
+**Holders that move.** One that starts at a new address reports only after a decree, which may need this node. At first it was not waited for. Now the node votes, but answers no client until it has those writes, as for [saved claims](booted_node_lacks_saved_claims.md). `an_image_waits_for_a_retired_members_last_writes_while_their_holders_move` shows that.
 
 **Test.** `doubles::stale_peers::an_image_that_boots_with_the_fleet_has_the_last_writes_of_a_member_that_was_just_retired`, in the simulator.

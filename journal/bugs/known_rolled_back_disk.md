@@ -34,4 +34,4 @@ The node now first catches up with most voters, or with a peer whose own stalene
 
 **Tests.** `joining::a_disk_that_is_rolled_back_unseen_and_boots_cut_off_waits_or_if_trusted_lists_its_writes` and `booting::an_image_that_boots_beside_peers_that_are_as_old_shows_no_deleted_row` on real processes,
 and `doubles::images` and `doubles::stale_peers` in the simulator. Random runs draw boots, and check that a booted node has every write that most voters held.
-`known_issue_images_of_two_voters_of_seven_show_old_rows_beside_three_that_are_as_old` is expected to fail, and shows one of the limits.
+[Images of two voters](images_of_two_voters_show_old_rows.md) were fixed later.

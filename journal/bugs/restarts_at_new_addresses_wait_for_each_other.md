@@ -11,4 +11,4 @@ Health now tells a voter that answers from a new address from a silent one, and 
 
 **Cost.** None that we know of. A voter that has not been proven since its last boot still says that it has booted, so at a new address it may need `--trust-disk`.
 
-**Tests.** In the simulator's `doubles::marks`: `voters_that_restart_at_new_addresses_do_not_wait_for_each_other`. `a_restarted_node_that_waits_for_voters_counts_no_clone_without_a_mark` guards the other side.
+**Tests.** In the simulator's `doubles::marks`: `voters_that_restart_at_new_addresses_do_not_wait_for_each_other`. The option has [since been removed](images_of_two_voters_show_old_rows.md).

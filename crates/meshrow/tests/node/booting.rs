@@ -23,7 +23,7 @@ fn cut_power(fleet: &TestFleet, nodes: impl IntoIterator<Item = usize> + Clone) 
     marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
 }
 
-/// Those that do not return are voters.
+/// Those that do not return are voters, and empty nodes take their places.
 fn serve_after_a_power_cut(size: usize, lost: usize) {
     let fleet = TestFleet::up(size, size / 3);
     await_voters(&fleet, size.min(7));
@@ -36,6 +36,11 @@ fn serve_after_a_power_cut(size: usize, lost: usize) {
     cut_power(&fleet, 0..size);
     launch(&fleet, &names(rest.clone()));
     let rest: Vec<_> = rest.into_iter().map(|index| fleet.n(index)).collect();
+    rest.iter().for_each(|node| await_reason(node, "start an empty node"));
+    for name in lost.iter().map(|it| it["name"].as_str().unwrap()) {
+        fs::remove_dir_all(dir(&fleet, name)).unwrap();
+        launch(&fleet, name);
+    }
     for (id, node) in rest.iter().enumerate() {
         node.await_health();
         assert_eq!(node.rows("SELECT value FROM items WHERE id = 100")[0][0], "before");
@@ -74,34 +79,34 @@ fn two_voters_of_three_wait_after_a_power_cut_and_say_what_lets_them_go_on() {
 }
 
 #[test]
-fn seven_nodes_serve_after_a_power_cut_from_which_one_does_not_return() {
+fn seven_nodes_serve_after_a_power_cut_once_a_lost_voter_is_replaced() {
     serve_after_a_power_cut(7, 1);
 }
 
 #[test]
-fn twelve_nodes_serve_after_a_power_cut_from_which_one_does_not_return() {
+fn twelve_nodes_serve_after_a_power_cut_once_a_lost_voter_is_replaced() {
     serve_after_a_power_cut(12, 1);
 }
 
 #[test]
-fn a_fleet_serves_after_a_power_cut_from_which_two_voters_of_seven_do_not_return() {
+fn a_fleet_serves_after_a_power_cut_once_two_lost_voters_of_seven_are_replaced() {
     serve_after_a_power_cut(7, 2);
     serve_after_a_power_cut(12, 2);
 }
 
 #[test]
 fn an_image_that_passed_for_a_power_cut_says_so_once_it_knows_and_keeps_its_writes() {
-    let fleet = TestFleet::up(5, 1);
-    await_voters(&fleet, 5);
-    let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
-    fleet.partition("n1,n2,n3").unwrap();
-    take_image(&fleet, "n4", &image);
+    let fleet = TestFleet::up(4, 1);
+    await_voters(&fleet, 4);
+    let (node, home, image) = (fleet.n(3), dir(&fleet, "n3"), fleet.dir().join("image"));
+    fleet.partition("n1,n2").unwrap();
+    take_image(&fleet, "n3", &image);
     node.write("INSERT INTO items VALUES (1, 0)").ok();
     eventually("one peer has it", || fleet.n(0).count() == 1);
-    cut_power(&fleet, 1..5);
+    cut_power(&fleet, 1..4);
     fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
-    fleet.heal().and_then(|_| fleet.partition("n1,n2,n3,n4")).unwrap();
-    launch(&fleet, "n1,n2,n3,n4");
+    fleet.heal().and_then(|_| fleet.partition("n1,n2,n3")).unwrap();
+    launch(&fleet, "n1,n2,n3");
     node.await_health();
     node.write("INSERT INTO items VALUES (2, 0)").ok();
     fleet.heal().unwrap();
@@ -109,7 +114,7 @@ fn an_image_that_passed_for_a_power_cut_says_so_once_it_knows_and_keeps_its_writ
         let log = fs::read_to_string(fleet.node(name).unwrap().log).unwrap();
         log.lines().any(|line| line.contains("WARN") && line.contains("rolled back"))
     };
-    eventually("it says so", || says_so("n4"));
+    eventually("it says so", || says_so("n3"));
     eventually("both writes are kept", || fleet.n(0).count() == 2);
     assert!(!says_so("n2") && !says_so("n0"));
 }
@@ -122,57 +127,57 @@ fn known_issue_that_an_image_that_lost_only_the_writes_of_others_never_says_so()
 }
 
 fn boot_an_image_that_lacks_a_peers_write() {
-    let fleet = TestFleet::up(5, 1);
-    await_voters(&fleet, 5);
-    let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
+    let fleet = TestFleet::up(4, 1);
+    await_voters(&fleet, 4);
+    let (node, home, image) = (fleet.n(3), dir(&fleet, "n3"), fleet.dir().join("image"));
     // A transaction of its own after the image, even a seal, would give the image away.
     crate::catch_up::await_seal(&node);
-    fleet.partition("n1,n2,n3").unwrap();
+    fleet.partition("n1,n2").unwrap();
     std::thread::sleep(Duration::from_secs(8));
-    take_image(&fleet, "n4", &image);
+    take_image(&fleet, "n3", &image);
     fleet.n(0).write("INSERT INTO items VALUES (1, 0)").ok();
     eventually("it shows the write", || node.count() == 1);
-    cut_power(&fleet, [4, 3, 2, 1]);
+    cut_power(&fleet, [3, 2, 1]);
     fs::remove_dir_all(&home).and_then(|()| fs::rename(&image, &home)).unwrap();
-    fleet.heal().and_then(|_| fleet.partition("n1,n2,n3,n4")).unwrap();
-    launch(&fleet, "n1,n2,n3,n4");
+    fleet.heal().and_then(|_| fleet.partition("n1,n2,n3")).unwrap();
+    launch(&fleet, "n1,n2,n3");
     node.await_health();
     assert_eq!(node.count(), 0);
     fleet.heal().unwrap();
     eventually("it has the write again", || node.count() == 1);
     std::thread::sleep(Duration::from_secs(3));
-    let log = fs::read_to_string(fleet.node("n4").unwrap().log).unwrap();
+    let log = fs::read_to_string(fleet.node("n3").unwrap().log).unwrap();
     assert!(log.contains("rolled back"), "nothing says that its disk was old");
 }
 
 #[test]
 fn most_voters_that_answered_from_images_keep_their_seats_and_can_replay_their_writes() {
-    let fleet = TestFleet::up(5, 1);
-    await_voters(&fleet, 5);
-    let (node, sound) = (fleet.n(0), fleet.n(4));
+    let fleet = TestFleet::up(4, 1);
+    await_voters(&fleet, 4);
+    let (node, sound) = (fleet.n(0), fleet.n(3));
     let ids = || Vec::from_iter(fleet.all().iter().map(|it| it.status()["member"].clone()));
     let before = ids();
     node.write("INSERT INTO items VALUES (1, 'deleted')").ok();
     fleet.converge();
     // The images are of one moment, so none shows that another is old.
-    fleet.pause("n0,n1,n2,n3").unwrap();
-    let images = ["n0", "n1", "n2", "n3"].map(|name| {
+    fleet.pause("n0,n1,n2").unwrap();
+    let images = ["n0", "n1", "n2"].map(|name| {
         let image = fleet.dir().join(format!("image-{name}"));
         take_image(&fleet, name, &image);
         (image, dir(&fleet, name))
     });
     sound.write("DELETE FROM items").ok();
     crate::catch_up::await_seal(&sound);
-    cut_power(&fleet, 0..5);
+    cut_power(&fleet, 0..4);
     for (image, home) in images {
         fs::remove_dir_all(&home).and_then(|()| fs::rename(image, &home)).unwrap();
     }
-    launch(&fleet, "n0,n1,n2,n3");
+    launch(&fleet, "n0,n1,n2");
     node.await_health();
     let key = meshrow_client::new_key();
     let insert = || node.write_keyed(&key, "", "INSERT INTO items VALUES (2, 'stranded')");
     insert().ok();
-    launch(&fleet, "n4");
+    launch(&fleet, "n3");
     for node in fleet.all() {
         eventually("it has the sound voter's rows", || {
             let reply = node.query("", "SELECT id FROM items");
@@ -223,7 +228,8 @@ fn boot_an_image_with(stale: &[usize]) {
         assert_ne!(node.query("", "SELECT * FROM items").status, 200);
         Instant::now() > until
     });
-    launch(&fleet, "n0");
+    // Three that have booted could include two images.
+    launch(&fleet, if stale.is_empty() { "n0" } else { "n0,n1" });
     node.await_health();
     assert_eq!(node.count(), 0);
 }
@@ -251,9 +257,9 @@ fn a_booted_node_waits_for_most_voters_and_then_restarts_without_any() {
     fleet.heal().unwrap();
     eventually("it has heard the running member", || !node.get("/v1/health").body.contains("n3"));
     await_reason(&node, "to vouch for it");
-    launch(&fleet, "n0,n1");
+    launch(&fleet, "n0,n1,n2");
     node.await_health();
-    fleet.kill("n0,n1,n3,n4").unwrap();
+    fleet.kill("n0,n1,n2,n3,n4").unwrap();
     launch(&fleet, "n4");
     node.await_health();
     node.write("INSERT INTO items VALUES (1, 'alone')").ok();

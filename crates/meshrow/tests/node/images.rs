@@ -48,8 +48,8 @@ fn a_clone_that_reboots_before_it_meets_the_fleet_leaves_the_original_alone() {
 }
 
 #[test]
-fn a_restored_image_that_waits_for_the_voters_does_not_count_its_own_seat() {
-    let fleet = TestFleet::up_with(5, 1, &["--wait-for-voters"]);
+fn a_restored_image_does_not_count_its_own_seat() {
+    let fleet = TestFleet::up(5, 1);
     await_voters(&fleet, 5);
     let (node, home, image) = (fleet.n(4), dir(&fleet, "n4"), fleet.dir().join("image"));
     node.write("INSERT INTO items VALUES (1, 'deleted')").ok();
@@ -62,7 +62,7 @@ fn a_restored_image_that_waits_for_the_voters_does_not_count_its_own_seat() {
     launch(&fleet, "n4");
     sleep(Duration::from_secs(5));
     assert_ne!(node.query("", "SELECT * FROM items").status, 200);
-    await_reason(&node, "majority of the voters");
+    await_reason(&node, "was rolled back");
     launch(&fleet, "n0,n1");
     node.await_health();
     assert_eq!(node.count(), 0);
@@ -198,31 +198,30 @@ fn a_first_voters_clone_that_boots_alone_does_not_call_itself_fresh() {
 
 #[test]
 fn a_fleet_that_returns_from_a_power_cut_without_a_voter_says_so_until_its_place_is_filled() {
-    let fleet = TestFleet::up(5, 1);
-    await_voters(&fleet, 5);
+    let fleet = TestFleet::up(4, 1);
+    await_voters(&fleet, 4);
     let marks: Vec<_> = fleet.all().iter().map(mark_of).collect();
-    fleet.kill("n0,n1,n2,n3,n4").unwrap();
+    fleet.kill("n0,n1,n2,n3").unwrap();
     marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
-    fleet.start("n0,n1,n2,n3").unwrap();
-    await_warning(&fleet.n(0), "meshrow member retire n4 --force");
-    fs::remove_dir_all(dir(&fleet, "n4")).unwrap();
-    fleet.start("n4").unwrap();
+    fleet.start("n0,n1,n2").unwrap();
+    await_warning(&fleet.n(0), "meshrow member retire n3 --force");
+    fs::remove_dir_all(dir(&fleet, "n3")).unwrap();
+    fleet.start("n3").unwrap();
     fleet.n(0).migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").ok();
 }
 
 #[test]
 fn a_fleet_returns_from_a_power_cut_that_costs_one_disk_of_three() {
-    for waits in [false, true] {
-        let fleet = TestFleet::up_with(3, 1, &[&format!("--wait-for-voters={waits}")]);
-        await_voters(&fleet, 3);
-        let marks: Vec<_> = fleet.all().iter().map(mark_of).collect();
-        fleet.kill("n0,n1,n2").unwrap();
-        marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
-        fs::remove_dir_all(dir(&fleet, "n2")).unwrap();
-        launch(&fleet, "n0,n1,n2");
-        fleet.all().iter().for_each(Http::await_health);
-        fleet.n(0).migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").ok();
-    }
+    // The option has no effect, but a command line of 0.6.0 may have it.
+    let fleet = TestFleet::up_with(3, 1, &["--wait-for-voters"]);
+    await_voters(&fleet, 3);
+    let marks: Vec<_> = fleet.all().iter().map(mark_of).collect();
+    fleet.kill("n0,n1,n2").unwrap();
+    marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
+    fs::remove_dir_all(dir(&fleet, "n2")).unwrap();
+    launch(&fleet, "n0,n1,n2");
+    fleet.all().iter().for_each(Http::await_health);
+    fleet.n(0).migrate("CREATE TABLE later (id INTEGER PRIMARY KEY)").ok();
 }
 
 #[test]

@@ -68,11 +68,12 @@ fn return_a_bare_majority(binary: &Path) -> (Mixed, Vec<usize>) {
 
 #[test]
 #[ignore = "needs the previous release's program"]
-fn upgraded_voters_serve_after_a_power_cut_once_a_majority_and_one_more_are_back() {
+fn upgraded_voters_serve_after_a_power_cut_once_all_are_back() {
     let (mixed, voters) = return_a_bare_majority(BINARY.as_ref());
+    voters[4..6].iter().for_each(|it| _ = boot(&mixed, *it, BINARY));
     assert_waits(&mixed.nodes[voters[3]], 6);
-    boot(&mixed, voters[4], BINARY);
-    voters[..5].iter().for_each(|it| mixed.nodes[*it].await_health());
+    boot(&mixed, voters[6], BINARY);
+    voters.iter().for_each(|it| mixed.nodes[*it].await_health());
 }
 
 #[test]
@@ -183,14 +184,14 @@ impl Drop for Moved {
     }
 }
 
-/// Of five voters, one is lost, so the other four are just enough.
+/// Of four voters, one is lost, so the other three are just enough.
 #[test]
 #[ignore = "needs the previous release's program"]
 fn booted_voters_serve_beside_a_moved_one_that_is_not_upgraded_once_that_is_trusted() {
-    let mixed = with_a_row(5);
-    mixed.cut_power(&[0, 1, 2, 3, 4]);
+    let mixed = with_a_row(4);
+    mixed.cut_power(&[0, 1, 2, 3]);
     let moved = Moved::start(&mixed, 1, previous(), &[]);
-    let booted = [2, 3, 4].map(|index| boot(&mixed, index, BINARY));
+    let booted = [2, 3].map(|index| boot(&mixed, index, BINARY));
     assert_waits(booted[0], 8);
     drop(moved);
     let _trusted = Moved::start(&mixed, 1, previous(), &["--trust-disk"]);

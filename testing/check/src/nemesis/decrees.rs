@@ -116,7 +116,15 @@ impl Nemesis<'_> {
         // Without a timeout, the node may wait for longer than this client.
         let ask = self.recorder.http.get(url, "/v1/schema?agreed=true&timeout=5");
         let refusal = || format!("{:?}", self.runtime.block_on(ask));
-        if is_documented && refusal().contains("restarted and waiting") {
+        let doubts_its_disk = |node: &NodeId| {
+            let url = self.node(*node).target.url.clone();
+            let health = self.runtime.block_on(self.recorder.http.get_any(&url, "/v1/health"));
+            format!("{health:?}").contains("could be an old image, so it is waiting")
+        };
+        let is_named = || {
+            self.booted.iter().any(doubts_its_disk) || refusal().contains("restarted and waiting")
+        };
+        if is_documented && is_named() {
             self.away.remove(&awaited);
             self.revive()?;
         }

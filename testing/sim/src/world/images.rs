@@ -256,7 +256,9 @@ impl World {
         let at_home = voters.0 - others().filter(has_moved).count();
         let is_short = voters.1 > 0 && at_home <= fleet_state.voters().len() / 2;
         let own = if let Assurance::Mark(mark) = assurance { Some(mark) } else { None };
-        for mark in own.filter(|it| !it.is_reached_by(fleet_state)).into_iter().chain(elsewhere) {
+        let own = own.filter(|it| !it.is_reached_by(fleet_state));
+        let is_rolled_back = own.is_some() || elsewhere.is_some();
+        for mark in own.into_iter().chain(elsewhere) {
             let has_decree =
                 |it: &Host| self.disk(*it).fleet_state.decree_number() >= mark.decree();
             if !living.iter().any(has_decree) || is_short {
@@ -278,15 +280,17 @@ impl World {
         } else {
             fleet_state.voters().len()
         };
-        // A node without a seat leaves out one voter that is starting.
+        // A minority of the voters may be images, if they are starting.
         let is_starting = |(id, _): &(MemberId, &Member)| {
             fleet_state.voters().contains(id)
                 && living.iter().any(|it| is_at(it, id) && !self.answers(*it))
         };
-        let doubted = usize::from(own == 0 && others().any(|it| is_starting(&it)));
+        let starting = own + others().filter(is_starting).count();
+        let images = starting.min((seats - majority(seats)).max(1));
+        let has_booted =
+            self.machines[host].run.as_ref().is_some_and(|it| it.startup.at_boot.is_some());
         let lacks_voters =
-            self.machines[host].run.as_ref().is_some_and(|it| it.startup.at_boot.is_some())
-                && seats + doubted >= at_home + majority(seats);
+            (has_booted || is_rolled_back) && seats + images >= own + at_home + majority(seats);
         voters.1 > 0
             && (lacks_voters || voters.0 + own < majority(seats) && !living.iter().any(can_vouch))
     }

@@ -249,7 +249,7 @@ fn a_voter_that_needs_a_snapshot_does_not_wait_behind_a_joiner_that_needs_its_vo
 
 /// Every majority of four includes one of the two that it has heard.
 #[test]
-fn known_issue_a_successor_among_four_voters_waits_for_all_three_others() -> Outcome {
+fn a_successor_among_four_voters_starts_once_it_has_heard_two_others() -> Outcome {
     let world = &mut World::new(0, Settings::default(), [&meshrow_geo::regions()[0]; 4]);
     world.until("seated", |world| world.disk(1).fleet_state.voters().len() == 4)?;
     world.run(6 * SECOND)?;
@@ -260,6 +260,6 @@ fn known_issue_a_successor_among_four_voters_waits_for_all_three_others() -> Out
     world.just_until(|world| world.disk(1).fleet_state.voters().contains(&successor))?;
     world.destroy(3);
     world.run(60 * SECOND)?;
-    assert!(!world.answers(0), "it has started");
+    assert!(world.answers(0), "it waits for the lost voter");
     Ok(())
 }

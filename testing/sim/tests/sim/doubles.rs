@@ -114,8 +114,8 @@ fn what_a_rolled_back_disk_writes_while_cut_off_with_a_slow_clock_is_listed() {
 }
 
 #[test]
-fn a_node_that_waits_for_the_voters_answers_from_no_rolled_back_disk() {
-    let settings = Settings { waits_for_voters: true, ..Settings::default() };
+fn a_node_answers_from_no_rolled_back_disk() {
+    let settings = Settings { trusts_images: false, ..Settings::default() };
     play_with(5, &settings, |world| {
         let backup = world.disk(4).clone();
         let member = backup.member;
@@ -135,8 +135,8 @@ fn a_node_that_waits_for_the_voters_answers_from_no_rolled_back_disk() {
 }
 
 #[test]
-fn a_fleet_that_waits_for_the_voters_returns_from_a_power_cut() {
-    let settings = Settings { waits_for_voters: true, ..Settings::default() };
+fn a_fleet_returns_from_a_crash_of_every_node() {
+    let settings = Settings { trusts_images: false, ..Settings::default() };
     for size in [1, 2, 3, 9] {
         play_with(size, &settings, |world| {
             world.hosts().for_each(|host| world.crash(host));
@@ -152,7 +152,7 @@ fn a_fleet_that_waits_for_the_voters_returns_from_a_power_cut() {
 
 #[test]
 fn a_fleet_whose_disks_are_all_restored_from_different_moments_keeps_its_members() {
-    let settings = Settings { waits_for_voters: true, ..Settings::default() };
+    let settings = Settings { trusts_images: false, ..Settings::default() };
     play_with(3, &settings, |world| {
         let mut images = Vec::new();
         for host in world.hosts() {
@@ -232,8 +232,8 @@ fn the_disk_that_a_member_left_behind_when_it_moved_does_not_take_its_place_back
 }
 
 #[test]
-fn a_rolled_back_voter_that_waits_for_the_voters_does_not_count_itself() {
-    let settings = Settings { waits_for_voters: true, ..Settings::default() };
+fn a_rolled_back_voter_does_not_count_itself() {
+    let settings = Settings { trusts_images: false, ..Settings::default() };
     play_with(5, &settings, |world| {
         let backup = world.disk(4).clone();
         world.isolate(&[2, 3]);
@@ -280,7 +280,6 @@ fn a_newcomer_that_finds_its_twins_start_in_a_snapshot_does_not_pass_for_that_me
             seeds: vec![address(0)],
             replaced_grace: world.settings.replaced_grace,
             silence_limit: None,
-            waits_for_voters: false,
             assurance: Assurance::None,
             shown_elsewhere: None,
             former_member: None,

@@ -365,13 +365,6 @@ fn leave_behind(world: &mut World, holder: Host) -> Outcome {
     world.until("held", |world| world.disk(holder).fleet_state.holds(write))
 }
 
-/// Otherwise the one running member that is left would vouch for it.
-fn boot_waiting(world: &mut World, host: Host) {
-    world.settings.waits_for_voters = true;
-    world.boot(host);
-    world.settings.waits_for_voters = false;
-}
-
 #[test]
 fn force_is_refused_while_a_voter_that_waits_at_its_start_has_later_decrees() {
     play_with(5, &Settings { log_limit: 16, ..Settings::default() }, |world| {
@@ -383,7 +376,7 @@ fn force_is_refused_while_a_voter_that_waits_at_its_start_has_later_decrees() {
         world.reboot(3);
         world.run(SECOND)?;
         world.network.heal(cut);
-        boot_waiting(world, 3);
+        world.boot(3);
         world.run(15 * SECOND)?;
 
         let request = world.force_without(4, lost.clone());
@@ -429,7 +422,7 @@ fn force_goes_on_with_a_member_that_waits_at_its_start_and_has_no_later_decree()
         let lost = voters[..5].iter().map(|host| world.disk(*host).member).collect();
         voters[..5].iter().for_each(|host| drop(world.destroy(*host)));
         world.reboot(others[0]);
-        boot_waiting(world, others[0]);
+        world.boot(others[0]);
         world.run(10 * SECOND)?;
         assert!(!world.answers(others[0]));
         let request = world.force_without(voters[6], lost);
@@ -459,7 +452,7 @@ fn force_keeps_a_decree_that_only_a_voter_that_waits_at_its_start_has_accepted()
         world.reboot(3);
         world.run(SECOND)?;
         world.network.heal_all();
-        boot_waiting(world, 3);
+        world.boot(3);
         world.run(15 * SECOND)?;
 
         let request = world.force_without(4, lost.clone());

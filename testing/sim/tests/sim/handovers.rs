@@ -308,8 +308,10 @@ fn two_voters_of_three_stay_fresh_while_claims_never_pause() -> Outcome {
     Ok(())
 }
 
+/// They could be images, and the dead one the last to hold what they have lost.
 #[test]
-fn known_issue_a_failed_claim_keeps_two_voters_that_boot_waiting_for_a_dead_one() -> Outcome {
+fn two_voters_that_boot_beside_a_dead_one_answer_once_it_is_back_whether_or_not_a_claim_failed()
+-> Outcome {
     for is_claim_tried in [false, true] {
         let (mut world, first, others) = fleet_in_term(5)?;
         world.kill(others[0]);
@@ -321,7 +323,9 @@ fn known_issue_a_failed_claim_keeps_two_voters_that_boot_waiting_for_a_dead_one(
         world.run(5 * SECOND)?;
         others[1..3].iter().for_each(|it| world.boot(*it));
         world.run(30 * SECOND)?;
-        assert!(others[1..3].iter().all(|it| world.answers(*it) != is_claim_tried));
+        assert!(!others[1..3].iter().any(|it| world.answers(*it)));
+        world.boot(others[0]);
+        world.until("answering", |world| world.hosts().all(|it| world.answers(it)))?;
     }
     Ok(())
 }

@@ -409,10 +409,9 @@ fn a_successor_goes_by_a_voters_disk_that_has_turned_back() {
 
 #[test]
 fn a_member_that_waits_for_the_voters_hears_those_that_are_moving() {
-    let settings = Settings { waits_for_voters: true, ..Settings::default() };
-    play_with(7, &settings, |world| {
+    play_with(7, &Settings::default(), |world| {
         world.run(14 * SECOND)?;
-        world.kill(0);
+        world.reboot(0);
         (4..7).for_each(|host| _ = world.relocate(host));
         world.boot(0);
         world.run(2 * SECOND)?;

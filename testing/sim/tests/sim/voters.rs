@@ -244,15 +244,14 @@ fn force_ends_on_a_node_that_was_cut_off_during_a_vote() {
 
 #[test]
 fn a_sole_voter_that_waits_for_voters_goes_on_once_its_newcomer_says_that_it_never_started() {
-    let settings = Settings { waits_for_voters: true, ..Settings::default() };
-    play_with(1, &settings, |world| {
+    play_with(1, &Settings::default(), |world| {
         let newcomer = world.add_host();
         world.boot(newcomer);
         let member = world.disk(newcomer).member;
         world.just_until(|world| world.disk(0).fleet_state.member(member).is_some())?;
         world.crash(newcomer);
         world.run(SECOND)?;
-        world.crash(0);
+        world.reboot(0);
         assert!(!world.disk(newcomer).fleet_state.has_started(member));
         world.boot(0);
         world.run(20 * SECOND)?;

@@ -4,6 +4,9 @@
 //! to a starting node. If its disk may be old or new, it answers only once each is applied or dropped. That can take
 //! a decree, so the node votes meanwhile as if it were ready. But it saves its disk as unvouched, so that a restart
 //! asks the voters again.
+//!
+//! It waits in the same way for a retired member's last writes, if their holders have moved. Those pass them on
+//! only after a decree.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +21,8 @@ use crate::wire::Reply;
 pub(super) struct Claims {
     /// The last slot to wait for in each term. It is absent if the disk holds all that its node has shown.
     awaited: Option<BTreeMap<OriginId, u64>>,
+    /// The versions to wait for, of retired members' origins.
+    of_movers: Vec<(OriginId, u64)>,
     /// What the host was last told.
     shown: State,
 }
@@ -25,7 +30,17 @@ pub(super) struct Claims {
 impl Claims {
     pub fn new(assurance: &Assurance, is_current: bool) -> Self {
         let is_trusted = is_current || matches!(assurance, Assurance::Operator(_));
-        Self { awaited: (!is_trusted).then(BTreeMap::new), shown: State::Waiting }
+        Self {
+            awaited: (!is_trusted).then(BTreeMap::new),
+            of_movers: Vec::new(),
+            shown: State::Waiting,
+        }
+    }
+
+    pub fn await_movers(&mut self, held: Vec<(OriginId, u64)>) {
+        if self.awaited.is_some() {
+            self.of_movers = held;
+        }
     }
 
     pub fn on_reply(&mut self, reply: &Reply) {
@@ -49,19 +64,24 @@ impl Startup {
 }
 
 impl Starter<'_> {
-    fn lacks_claims(&self) -> bool {
+    fn last_obstacle(&self) -> Option<Obstacle> {
         let (held, claims) = (&self.node.durable, &self.startup.claims);
         // The node has its peers' decrees by then, so a term that it does not know is long over.
         let is_lacked = |(term, slot): (&_, &u64)| held.slot_of(*term).is_some_and(|it| it < *slot);
-        claims.shown != State::Ready
+        let is_owed =
+            |(origin, last): &(_, u64)| held.version(*origin) < *last && !held.is_closed(*origin);
+        let lacks_claims = claims.shown != State::Ready
             // An operator has then given up the last claims.
             && !held.is_term_broken()
-            && claims.awaited.iter().flatten().any(is_lacked)
+            && claims.awaited.iter().flatten().any(is_lacked);
+        let lacks_writes = claims.shown != State::Ready && claims.of_movers.iter().any(is_owed);
+        lacks_claims.then_some(Obstacle::Claims).or(lacks_writes.then_some(Obstacle::Movers))
     }
 
     /// Saves how far the next run may trust the disk.
     pub(super) fn save_trust(&mut self) {
-        let most = if self.lacks_claims() { DiskTrust::Unvouched } else { DiskTrust::Proven };
+        let most =
+            if self.last_obstacle().is_some() { DiskTrust::Unvouched } else { DiskTrust::Proven };
         self.consensus.save_trust(self.node.trust.min(most));
     }
 
@@ -71,15 +91,16 @@ impl Starter<'_> {
         if is_due {
             self.save_trust();
         }
-        let is_held_back = is_due && self.lacks_claims();
+        let obstacle = self.last_obstacle().filter(|_| is_due);
+        let is_held_back = obstacle.is_some();
         // Otherwise a restart would not carry on as it was.
         let is_saving = is_due && !self.consensus.is_saved();
         let state = if is_held_back || is_saving { State::Announcing } else { self.node.state };
         if std::mem::replace(&mut self.startup.claims.shown, state) != state {
             self.node.out.act(Action::State(state));
         }
-        if is_held_back {
-            self.note_obstacle(Obstacle::Claims);
+        if let Some(obstacle) = obstacle {
+            self.note_obstacle(obstacle);
         }
     }
 }

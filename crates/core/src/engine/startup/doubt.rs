@@ -1,8 +1,8 @@
 //! Whom a member must hear from before it writes its start, if its disk may be an old image.
 //!
 //! A [voucher](super::vouchers) can itself be behind. So after a boot the node first catches up with
-//! most voters, or with a peer that has done so since. A disk that is known to be old waits until it
-//! has what it lost, or has itself heard from a majority of the other voters.
+//! enough voters that are running, with all voters, or with a peer that is fresh. A disk that is known to be old waits until it
+//! has what it lost, or has itself heard enough voters.
 
 use super::gate::ALONE;
 use super::vouchers::{Group, addresses};
@@ -24,17 +24,13 @@ impl Starter<'_> {
         let needed = majority(held.voters().len()).min(voters.len());
         let heard = self.reliably_heard(&voters);
         let is_short = heard.len() < needed;
-        let counted = voters.iter().filter(|it| heard.contains(&it.0) || self.restarts_with(it.0));
-        if startup.waits_for_voters && counted.count() < needed {
-            return Some(Obstacle::Voters(self.awaited(voters)));
-        }
         let awaits = |mark: &Mark| {
             // Then no disk has more, and what this one has lost is lost for good.
             let has_heard_all = mark.has_members_of(held)
                 && held.members().all(|(id, _)| id == self.node.member || self.has_heard(id));
             !mark.is_reached_by(held)
                 && !has_heard_all
-                && (is_short || held.decree_number() < mark.decree())
+                && (is_short || self.lacks_voters() || held.decree_number() < mark.decree())
         };
         if startup.shown_elsewhere.as_ref().is_some_and(awaits) {
             return Some(Obstacle::ShownElsewhere);
@@ -83,13 +79,6 @@ impl Starter<'_> {
         voters.iter().map(|it| it.0).filter(|id| is_full_house || is_original(*id)).collect()
     }
 
-    /// Whether its own mark and a peer's show that only their processes have restarted. The peer then
-    /// counts at any address, or two that have moved would each wait for the other to serve.
-    fn restarts_with(&self, peer: MemberId) -> bool {
-        self.startup.moved.is_assured
-            && self.startup.gate.as_ref().is_some_and(|it| it.has_heard_proven(peer))
-    }
-
     /// Names the voters whose word does not count yet.
     fn awaited(&self, voters: Group) -> Vec<String> {
         let heard = self.reliably_heard(&voters);
@@ -101,22 +90,24 @@ impl Starter<'_> {
             }
             format!("{name} at its last address [if it has moved, start it once with --trust-disk]")
         };
-        awaited.filter(|it| !self.restarts_with(it.0)).map(describe).collect()
+        awaited.map(describe).collect()
     }
 
-    /// Whether most voters may have held a write that it still lacks. One voter that is starting may be
-    /// an image, and have lost the write. So a voter leaves out its own seat, and any other node one of
-    /// those.
     pub(super) fn lacks_voters_after_boot(&self) -> bool {
+        self.node.reboot.is_some() && self.lacks_voters()
+    }
+
+    /// Whether most voters may have held a write that it still lacks. That is so if the silent ones make a majority
+    /// with those that may be images. Any that is starting may be, as long as they are fewer than half.
+    fn lacks_voters(&self) -> bool {
         let (seats, others) = (self.node.durable.voters(), self.other_voters());
         let heard = self.reliably_heard(&others);
-        if self.node.reboot.is_none() || heard.len() == others.len() {
-            return false;
-        }
         // A sole voter has only the other members to go by.
         let count = if seats == [self.node.member] { 1 + others.len() } else { seats.len() };
-        let doubted = !seats.contains(&self.node.member) && !heard.iter().all(|id| self.runs(*id));
-        count + usize::from(doubted) >= heard.len() + majority(count)
+        let own = usize::from(seats.contains(&self.node.member));
+        let starting = own + heard.iter().filter(|id| !self.runs(**id)).count();
+        let images = starting.min((count - majority(count)).max(1));
+        heard.len() < others.len() && count + images >= own + heard.len() + majority(count)
     }
 
     fn runs(&self, id: MemberId) -> bool {
@@ -125,10 +116,7 @@ impl Starter<'_> {
 
     /// Whether it may have to wait for particular members.
     fn needs_witnesses(&self) -> bool {
-        let startup = &self.startup;
-        !self.node.trust.is_vouched()
-            || startup.waits_for_voters
-            || startup.shown_elsewhere.is_some()
+        !self.node.trust.is_vouched() || self.startup.shown_elsewhere.is_some()
     }
 
     /// Those of them that have yet to answer.
@@ -144,8 +132,8 @@ impl Starter<'_> {
     /// The voters that have answered, and whose word would count for more if they ran.
     pub(super) fn voters_yet_to_start(&self) -> Vec<Address> {
         let Some(gate) = &self.startup.gate else { return Vec::new() };
-        let needs_starts = self.startup.is_moving(self.node)
-            || !self.node.trust.is_vouched() && self.lacks_voters_after_boot();
+        let needs_starts =
+            self.startup.is_moving(self.node) || self.needs_witnesses() && self.lacks_voters();
         let mut voters = self.other_voters();
         voters.retain(|(id, _)| needs_starts && gate.has_answered(*id) && !gate.is_running(*id));
         addresses(voters)

@@ -161,7 +161,9 @@ impl Starter<'_> {
     fn await_vouchers(&mut self, now: Micros) -> State {
         if let Some(gate) = self.startup.gate.take() {
             if self.startup.is_member {
-                self.startup.vouchers.owed = gate.held_of_retired(&self.node.durable, self.inbox);
+                let held = |at_home| gate.held_of_retired(&self.node.durable, self.inbox, at_home);
+                self.startup.vouchers.owed = held(true);
+                self.startup.claims.await_movers(held(false));
             }
             self.save_trust();
             self.announce_start(now);

@@ -83,8 +83,6 @@ struct Target {
     goal: VersionVector,
     latest: VersionVector,
     is_witness: bool,
-    /// See [`Reply::has_booted`].
-    has_booted: Option<bool>,
     /// See [`Reply::lacks`].
     lacks: Option<u64>,
     /// Whether what it holds of frozen origins is left for later.
@@ -243,7 +241,6 @@ impl Gate {
                 target.goal.lower_to(summary);
                 (target.latest, target.asked_at) = (summary.clone(), None);
                 target.lacks = reply.lacks;
-                target.has_booted = target.has_booted.max(reply.has_booted);
             }
             None if is_full && !is_witness => {}
             known => {
@@ -252,7 +249,6 @@ impl Gate {
                     goal: summary.clone(),
                     latest: summary.clone(),
                     is_witness: is_witness || known.as_ref().is_some_and(|it| it.is_witness),
-                    has_booted: reply.has_booted.max(known.as_ref().and_then(|it| it.has_booted)),
                     lacks: reply.lacks.or(known.and_then(|it| it.lacks)),
                     skips_frozen: summary.standing == Standing::Starting,
                     first_at: now,
@@ -286,18 +282,20 @@ impl Gate {
         })
     }
 
-    /// Whether a disk of the member, at any address, says that it is proven and has not booted.
-    pub fn has_heard_proven(&self, member: MemberId) -> bool {
-        self.targets.values().any(|it| it.member == member && it.has_booted == Some(false))
-    }
-
-    /// What voters held of retired members' origins, beyond this disk. One that has moved is left out, since
-    /// it reports only after a decree, which may need this node.
-    pub fn held_of_retired(&self, held: &FleetState, inbox: &Inbox) -> Vec<(OriginId, u64)> {
-        let at_home = self.targets.iter().filter(|(at, it)| {
-            held.voters().contains(&it.member) && held.is_home_of(it.member, **at)
+    /// What voters held of retired members' origins, beyond this disk. It asks those that are at home, or else those
+    /// that have moved.
+    pub fn held_of_retired(
+        &self,
+        held: &FleetState,
+        inbox: &Inbox,
+        at_home: bool,
+    ) -> Vec<(OriginId, u64)> {
+        let is_voter = |id| held.voters().contains(id) || held.stand_ins().contains(id);
+        let holders = self.targets.iter().filter(|(at, it)| {
+            let is_home = held.voters().contains(&it.member) && held.is_home_of(it.member, **at);
+            is_home == at_home && (is_voter(&it.member) || held.next_id_of(it.member).is_some())
         });
-        let goals = at_home.flat_map(|(_, it)| it.goal.held.iter().copied());
+        let goals = holders.flat_map(|(_, it)| it.goal.held.iter().copied());
         goals.filter(|it| held.version(it.0) < it.1 && inbox.is_retired(it.0)).collect()
     }
 

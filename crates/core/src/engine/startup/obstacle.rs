@@ -64,6 +64,10 @@ pub enum Obstacle {
         "it is waiting for writes to linearizable tables that voters have saved, and have yet to decide on; start any voter that is down, or an empty node under its name and address, or start this one once with --trust-disk"
     )]
     Claims,
+    #[error(
+        "it is waiting for a retired member's last writes, which voters at new addresses hold; let those finish their moves, or start this one once with --trust-disk"
+    )]
+    Movers,
 }
 
 impl Obstacle {

@@ -159,16 +159,15 @@ impl Starter<'_> {
 
     /// Names the silent voters, unless it has all the vouchers that it needs to serve.
     pub(super) fn lack_of_vouchers(&self) -> Option<Obstacle> {
-        let needed =
-            if self.startup.waits_for_voters { DiskTrust::Proven } else { DiskTrust::Vouched };
-        (self.node.trust < needed && self.earned_trust() < needed)
+        (!self.node.trust.is_vouched() && !self.earned_trust().is_vouched())
             .then(|| Obstacle::Unvouched(self.silent(self.other_voters())))
     }
 
     /// The voters that may hold a retired member's last writes, which this disk may have shown. Those come
-    /// only with a holder's report. If some never do, it goes by the voters that it is level with.
+    /// only with a holder's report. If some never do, it goes by the proven voters that it is level with.
     pub(super) fn voters_ahead(&self) -> Group<'_> {
-        let (held, Vouchers { owed, takers, .. }) = (&self.node.durable, &self.startup.vouchers);
+        let (held, Vouchers { owed, takers, proven, .. }) =
+            (&self.node.durable, &self.startup.vouchers);
         let is_lacked = |origin| {
             !held.is_closed(origin)
                 && owed.iter().any(|it| it.0 == origin && held.version(origin) < it.1)
@@ -179,9 +178,10 @@ impl Starter<'_> {
         let is_level = |its: &VersionVector| its.is_reached_by(held, |origin| !is_lacked(origin));
         let (level, ahead): (Group, Group) =
             self.other_voters().into_iter().partition(|it| takers.get(&it.0).is_some_and(is_level));
+        // One that is not proven may be an image, which waits for the same writes.
+        let sound = level.iter().filter(|it| proven.contains(&it.0)).count();
         let seats = held.voters().len();
-        let doubted = usize::from(!held.voters().contains(&self.node.member));
-        if seats + doubted >= level.len() + majority(seats) { ahead } else { Vec::new() }
+        if seats >= sound + majority(seats) { ahead } else { Vec::new() }
     }
 
     /// The start is synced, so only a word that covers it counts from now on.

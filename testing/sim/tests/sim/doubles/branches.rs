@@ -176,11 +176,11 @@ fn a_whole_fleet_confirms_strict_writes_after_a_power_cut_even_if_that_cost_a_di
     }
 }
 
-/// Five nodes lose power, and one stays down. The four look just like four images.
+/// Four nodes lose power, and one stays down. The three look just like three images.
 fn return_without_a_voter(then: impl Fn(&mut World) -> Outcome) {
-    play(2, |world, _| {
+    play(1, |world, _| {
         world.hosts().for_each(|host| world.crash(host));
-        start_all(world, &[0, 1, 2, 3])?;
+        start_all(world, &[0, 1, 2])?;
         then(world)?;
         assert!(world.commit_strict(1, Upsert(1, 7))?, "it is not confirmed");
         Ok(())
@@ -200,7 +200,7 @@ fn that_fleet_confirms_strict_writes_on_the_operators_word() {
         start_all(world, &[0, 2])
     });
     return_without_a_voter(|world| {
-        world.destroy(4);
+        world.destroy(3);
         let request = world.force(0);
         world.reply_to(request).map(drop)
     });
@@ -433,7 +433,7 @@ fn known_issue_most_voters_on_images_lose_their_seats_if_one_has_kept_its_mark()
 #[test]
 fn images_that_keep_their_seats_strand_their_writes_revive_no_row_and_decide_again() {
     for (size, restored) in [(3, 2), (4, 3), (5, 3), (5, 4)] {
-        let settings = if 2 * (restored - 1) >= size { boots() } else { hasty_boots() };
+        let settings = if size == 4 { boots() } else { hasty_boots() };
         play_with(size, &settings, |world| {
             world.commit(0, Upsert(1, 7))?;
             world.run(30 * SECOND)?;
@@ -465,7 +465,7 @@ fn images_that_keep_their_seats_strand_their_writes_revive_no_row_and_decide_aga
 /// brings them all that they lost, with seals that leave those writes out.
 #[test]
 fn images_that_regain_their_history_do_not_pass_on_a_branch_that_it_leaves_out() {
-    play_with(5, &Settings { reboots: 0, ..boots() }, |world| {
+    play_with(5, &Settings { reboots: 0, ..hasty_boots() }, |world| {
         world.run(30 * SECOND)?;
         let (images, copy) = (images_of(world, &[1, 2, 3, 4]), world.disk(1).clone());
         world.commit(0, Upsert(1, 7))?;

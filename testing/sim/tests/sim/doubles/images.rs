@@ -74,15 +74,13 @@ fn a_restarted_process_serves_alone_and_a_booted_machine_only_on_the_operators_w
 #[test]
 fn a_fleet_returns_from_a_power_cut_even_if_that_costs_a_minority_of_its_disks() {
     for (size, lost) in [(1, 0), (2, 0), (2, 1), (3, 0), (3, 1), (4, 1), (5, 2), (9, 3)] {
-        for waits_for_voters in [false, true] {
-            play_with(size, &Settings { waits_for_voters, ..settings(true) }, |world| {
-                world.hosts().for_each(|host| world.crash(host));
-                (size - lost..size).for_each(|host| world.wipe(host));
-                world.heal();
-                world.until("answering", |world| world.divergence().is_none())?;
-                world.must_change_schema(0)
-            });
-        }
+        play_with(size, &settings(true), |world| {
+            world.hosts().for_each(|host| world.crash(host));
+            (size - lost..size).for_each(|host| world.wipe(host));
+            world.heal();
+            world.until("answering", |world| world.divergence().is_none())?;
+            world.must_change_schema(0)
+        });
     }
 }
 

@@ -89,16 +89,15 @@ fn a_directory_that_is_put_back_waits_for_what_its_node_showed_on_another() {
     }
 }
 
-fn play_waiting_for_voters(size: usize, history: impl Fn(&mut World) -> Outcome) {
-    let settings =
-        Settings { waits_for_voters: true, reboots: 0, seeds: size + 1, ..Settings::default() };
+fn play_without_boots(size: usize, history: impl Fn(&mut World) -> Outcome) {
+    let settings = Settings { reboots: 0, seeds: size + 1, ..Settings::default() };
     play_with(size, &settings, |world| world.run(30 * SECOND).and_then(|()| history(world)));
 }
 
 #[test]
 fn voters_that_restart_at_new_addresses_do_not_wait_for_each_other() {
     for (size, running, moving) in [(5, 4, 2), (7, 5, 2), (7, 5, 3), (7, 6, 3)] {
-        play_waiting_for_voters(size, |world| {
+        play_without_boots(size, |world| {
             world.hosts().for_each(|host| world.kill(host));
             let mut hosts = Vec::from_iter(0..running);
             for host in &mut hosts[running - moving..] {
@@ -111,20 +110,6 @@ fn voters_that_restart_at_new_addresses_do_not_wait_for_each_other() {
             Ok(())
         });
     }
-}
-
-#[test]
-fn a_restarted_node_that_waits_for_voters_counts_no_clone_without_a_mark() {
-    play_waiting_for_voters(5, |world| {
-        let (copy, clone) = (world.disk(1).clone(), world.add_host());
-        world.restore(clone, copy, Restore::Undetected);
-        world.isolate(&[0, 1]);
-        world.kill(4);
-        [4, clone].into_iter().for_each(|it| world.boot(it));
-        world.run(20 * SECOND)?;
-        assert!(!world.answers(4), "it takes a clone for a voter");
-        Ok(())
-    });
 }
 
 /// The voter needs the other to recover its votes, and the other needs a decree to move.

@@ -83,11 +83,34 @@ fn images_that_do_not_vote_do_not_count_the_seat_of_a_voter_that_is_restored_wit
     });
 }
 
-/// They look like a fleet that has lost power, and two voters with it.
+/// They look like a fleet that has lost power, and some voters with it.
 #[test]
-#[should_panic(expected = "it shows a deleted row")]
-fn known_issue_images_of_two_voters_of_seven_show_old_rows_beside_three_that_are_as_old() {
+fn images_of_a_minority_of_the_voters_wait_beside_others_that_are_as_old() {
+    play(5, |world| restore_beside(world, &[0, 1], &[3, 4]));
     play(7, |world| restore_beside(world, &[0, 1], &[4, 5, 6]));
+    play(7, |world| restore_beside(world, &[0, 1, 2], &[4, 5, 6]));
+}
+
+/// The stale voters run on, and the images boot, or keep their marks.
+#[test]
+fn two_images_wait_beside_running_voters_that_are_as_old() {
+    for fate in [World::reboot, World::kill] {
+        play(5, |world| {
+            let images = [0, 1].map(|it| (it, world.disk(it).clone()));
+            let cut = world.isolate(&[3, 4]);
+            assert!(world.commit_strict(0, Delete(1, 7))?);
+            for (host, image) in images {
+                world.restore(host, image, Restore::Undetected);
+                fate(world, host);
+            }
+            world.isolate(&[2]);
+            world.network.heal(cut);
+            [0, 1].into_iter().for_each(|it| world.boot(it));
+            world.run(20 * SECOND)?;
+            assert!(!world.answers(0) && !world.answers(1), "it shows a deleted row");
+            Ok(())
+        });
+    }
 }
 
 #[test]
@@ -177,7 +200,7 @@ fn a_rolled_back_disk_does_not_give_up_what_it_lost_on_a_clones_word() {
 
 #[test]
 fn just_enough_voters_of_which_one_has_moved_serve_after_a_power_cut_once_that_one_is_trusted() {
-    for (size, back) in [(5, 4), (7, 5)] {
+    for (size, back) in [(4, 3), (6, 5)] {
         play(size, |world| {
             world.hosts().for_each(|host| world.reboot(host));
             let moved = world.relocate(0);
@@ -195,19 +218,19 @@ fn just_enough_voters_of_which_one_has_moved_serve_after_a_power_cut_once_that_o
 /// The simulator once took the clone for its voter, and so the write for one that most voters held.
 #[test]
 fn voters_that_lose_power_go_on_without_a_write_that_only_a_minority_and_a_clone_hold() {
-    play(5, |world| {
+    play(4, |world| {
         let (image, clone) = (world.disk(1).clone(), world.add_host());
-        world.isolate(&[1, 2, 3, 4]);
+        world.isolate(&[1, 2, 3]);
         world.commit(0, Upsert(1, 8))?;
         world.restore(clone, image, Restore::Undetected);
         world.boot(clone);
         world.run(10 * SECOND)?;
         assert_eq!(world.holders(8), [0, clone]);
-        for host in 1..5 {
+        for host in 1..4 {
             world.reboot(host);
             world.boot(host);
         }
-        world.just_until(|world| (1..5).all(|it| world.answers(it)))?;
+        world.just_until(|world| (1..4).all(|it| world.answers(it)))?;
         world.destroy(clone);
         Ok(())
     });
@@ -216,9 +239,9 @@ fn voters_that_lose_power_go_on_without_a_write_that_only_a_minority_and_a_clone
 /// The second clone takes the id that the first has got, and the simulator once took it for that voter.
 #[test]
 fn a_clone_that_follows_another_clones_move_counts_as_no_holder_either() {
-    play(5, |world| {
+    play(4, |world| {
         let (image, moved, clone) = (world.disk(1).clone(), world.relocate(1), world.add_host());
-        let side = [2, 3, 4, moved];
+        let side = [2, 3, moved];
         world.boot(moved);
         world.just_until(|world| world.disk(moved).member != image.member)?;
         world.run(SECOND / 10)?;
@@ -272,8 +295,8 @@ fn a_booted_node_that_reaches_one_peer_which_is_in_touch_with_the_voters_catches
 }
 
 #[test]
-fn a_fleet_serves_after_a_power_cut_once_a_majority_of_its_voters_and_one_more_are_back() {
-    for (size, lost) in [(3, 0), (4, 1), (5, 1), (7, 2), (12, 2)] {
+fn a_fleet_serves_after_a_power_cut_once_enough_of_its_voters_are_back() {
+    for (size, lost) in [(3, 0), (4, 1), (5, 0), (6, 1), (7, 0), (12, 0)] {
         for (gap, trusts_first) in [(0, false), (20 * SECOND, false), (0, true)] {
             play(size, |world| {
                 let lost = &by_seat(world).0[..lost];
@@ -322,8 +345,7 @@ fn an_image_that_boots_with_the_fleet_has_the_last_writes_of_a_member_that_was_j
 
 /// The same, but the three voters that hold the delete boot at new addresses.
 #[test]
-#[should_panic(expected = "it shows a deleted row")]
-fn known_issue_an_image_lacks_a_retired_members_last_writes_while_their_holders_move() {
+fn an_image_waits_for_a_retired_members_last_writes_while_their_holders_move() {
     play(6, |world| {
         let (image, leaver) = (world.disk(4).clone(), world.disk(5).member);
         let cut = world.isolate(&[3]);
@@ -340,6 +362,10 @@ fn known_issue_an_image_lacks_a_retired_members_last_writes_while_their_holders_
         (3..5).for_each(|host| world.boot(host));
         world.run(5 * SECOND)?;
         moved.into_iter().for_each(|host| world.boot(host));
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(4) || !world.holders(7).contains(&4), "it shows a deleted row");
+        // Most voters have moved at once, which needs an operator.
+        moved.into_iter().for_each(|host| world.trust(host));
         world.just_until(|world| world.answers(4))?;
         assert!(!world.holders(7).contains(&4), "it shows a deleted row");
         Ok(())

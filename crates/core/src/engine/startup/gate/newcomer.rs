@@ -56,7 +56,11 @@ impl Gate {
     }
 
     pub(super) fn voters_needed(&self, held: &FleetState) -> usize {
-        majority(held.voters().len()).min(self.voters(held).count())
+        let (seats, most) = (held.voters().len(), majority(held.voters().len()));
+        // Of an even number, half meet every majority. That leaves no room for an image, so it is enough only
+        // for a successor, whose own seat is the unsound one.
+        let needed = if held.voters().contains(&self.me.member) { seats + 1 - most } else { most };
+        needed.min(self.voters(held).count())
     }
 
     fn has_testified(&self, (id, _): &(MemberId, &Member), held: &FleetState) -> bool {

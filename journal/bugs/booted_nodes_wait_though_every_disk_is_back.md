@@ -15,6 +15,6 @@
 
 **Fix.** The simulated operator gave `--trust-disk` to a waiting node if any acceptor's disk was lost, and never if a voter's was. Now it does so only if most of the term's runs can no longer answer and the rest are lost, or if a voter's disk is lost and the others would be no majority even if all had started. The test accepts a lost claim only if force has retired an acceptor of its term.
 
-**Seed 53.** A successor now needs only half of an even number of voters. Any other newcomer still needs a majority, since one of those could be an image. `a_successor_among_four_voters_starts_once_it_has_heard_two_others` shows it.
+**Seed 53.** A successor now needs only half of an even number of voters. Any other newcomer still needs a majority, since one of those could be an image. `a_successor_among_four_voters_starts_once_it_has_heard_two_others` shows it. With that, a test of four voters no longer caught the planted bug `stand-in-is-no-witness`, so one of five now does.
 
 **Test.** `no_claim_is_lost_while_every_disk_survives`, with those seeds at commit b39e2fe5.

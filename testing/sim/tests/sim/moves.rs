@@ -407,6 +407,22 @@ fn a_successor_goes_by_a_voters_disk_that_has_turned_back() {
     });
 }
 
+/// A voter of five is lost as the successor gets its seat, so the disk that turns back is the third to answer.
+#[test]
+fn a_successor_that_is_short_of_voters_counts_a_disk_that_has_turned_back() {
+    play(5, |world| {
+        let moved = move_unawares(world)?;
+        let (member, other) = (world.disk(3).member, world.relocate(3));
+        world.boot(other);
+        world.just_until(|world| world.disk(0).fleet_state.is_replaced(member))?;
+        world.destroy(4);
+        world.run(3 * SECOND)?;
+        world.relocate_to(moved, 2);
+        world.trust(2);
+        start_all(world)
+    });
+}
+
 #[test]
 fn a_member_that_waits_for_the_voters_hears_those_that_are_moving() {
     play_with(7, &Settings::default(), |world| {

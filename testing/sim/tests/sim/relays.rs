@@ -67,6 +67,8 @@ fn a_transaction_too_large_to_push_is_passed_on_before_it_is_whole() {
 /// When each of two nodes shows a large write, the second behind a thin link, while a third goes on writing.
 fn shown_at(world: &mut World, late_dies: bool) -> Outcome<[Micros; 2]> {
     let ([origin, late, early, light], mut shown) = ([0, 1, 2, 4], [0; 2]);
+    // A node that loses its staged copy fetches it again, and so takes longer than any other waits.
+    world.settings.staging_failures = Some(0);
     world.network.narrow(late, 8 * MB as u64);
     world.commit(light, Upsert(2, 1))?;
     let (large, began) = (write(world, origin, 1, 5 * MB, MILLI)?, world.now());

@@ -68,7 +68,7 @@ fn a_link_that_cannot_carry_one_copy_is_used_for_one() {
     assert!(reports.iter().all(|it| it.snapshots == 0), "{reports:?}");
     assert!(mean(&reports, |it| it.lag_over_bad_links[0]) < 5500.0);
     // With two copies it could not be over a half.
-    assert!(mean(&reports, |it| it.use_of_thin_links) > 0.6);
+    assert!(mean(&reports, |it| it.use_of_thin_links) > 0.7);
 }
 
 /// If the link carried one copy in order, the median would be under 2 s.

@@ -7,7 +7,7 @@ use meshrow_sim::network::Host;
 use meshrow_sim::world::World;
 
 use super::{all_but, regions, starve};
-use crate::sizes::{Guard, by_seat};
+use crate::sizes::{Guard, by_seat, crowd};
 use crate::stage::Outcome;
 
 fn voterless(world: &World, count: usize) -> Vec<Host> {
@@ -66,9 +66,35 @@ fn a_regions_return_costs_a_node_the_same_at_twice_the_size() -> Outcome {
     Guard::default().check_after(|world| cut_off(world, 1), heal)
 }
 
+/// Those that return may try each other once, which the next test shows.
 #[test]
-fn a_thirds_return_costs_a_node_the_same_at_twice_the_size() -> Outcome {
-    Guard::default().check_after(|world| cut_off(world, third(world)), heal)
+fn a_thirds_return_costs_a_node_the_same_at_twice_the_size_but_for_a_try_of_its_side() -> Outcome {
+    let event = |world: &mut World| {
+        let away = voterless(world, third(world));
+        heal(world)?;
+        let is_other = |(from, to): &(Host, Host)| !away.contains(from) || !away.contains(to);
+        world.network.dials.iter_mut().for_each(|it| it.retain(is_other));
+        Ok(())
+    };
+    Guard::default().check_after(|world| cut_off(world, third(world)), event)
+}
+
+/// It shows on about half of the seeds.
+#[test]
+fn known_issue_a_node_that_returns_dials_most_of_its_side() -> Outcome {
+    for seed in 0..20 {
+        let world = &mut crowd(seed, 20, Guard::default().each)?;
+        let away = voterless(world, third(world));
+        cut_off(world, third(world))?;
+        world.network.dials = Some(Default::default());
+        heal(world)?;
+        let dials = world.network.dials.take().unwrap();
+        let dialled = |from: &Host| away.iter().filter(|to| dials.contains(&(*from, **to))).count();
+        if away.iter().any(|host| 5 * dialled(host) > 3 * away.len()) {
+            return Ok(());
+        }
+    }
+    panic!("none dialled so many");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 # Short batches for a crowd of writers
 
-**In short.** One-row writes from 128 clients were a fifth slower in 0.6.0 than in 0.5.0, at about the same CPU. The cause was the [publisher](publisher.md): the writer handed each batch over and then waited for it, so it paid two wake-ups and overlapped nothing. While 25,000 writes a second come, batches are now a quarter as long and do overlap their syncs. With those settings as switches, one build went from 39,000–48,000 writes a second to 46,000–62,000. 0.5.0 makes 48,000–57,000.
+**In short.** One-row writes from 128 clients were a fifth slower in 0.6.0 than in 0.5.0, at about the same CPU. The cause was the [publisher](publisher.md): the writer handed each batch over and then waited for it, so it paid two wake-ups and overlapped nothing. While 25,000 writes a second come, batches are now a quarter as long and do overlap their syncs. That took 128 clients from 45,000–48,000 writes a second to 49,000–67,000, or 23% more at the median. In shorter runs, 0.5.0 made 48,000–57,000.
 
 ## The trace
 
@@ -24,7 +24,7 @@ The fixes after 0.6.0 had [seemed to cost 15%](cost-of-the-fixes.md#one-row-writ
 
 ## What was chosen
 
-The schedule finds a *crowd* when 250 writes have run in 10 ms. A batch then ends after 0.5 ms, and is always handed over. The next begins at once, unless four wait for their syncs. Batches still grow while the writer stays behind or its syncs are slow. **This rule itself has not been timed,** only the switches that it turns on.
+The schedule finds a *crowd* when 250 writes have run in 10 ms. A batch then ends after 0.5 ms, and is always handed over. The next begins at once, unless four wait for their syncs. Batches still grow while the writer stays behind or its syncs are slow. [Timed by itself](gains-at-the-limits.md#one-row-writes), this rule gains 23% with 128 clients. With 1, 16 and 512, the changes of −2%, +2% and −4% are within the noise.
 
 | Option | Verdict |
 |---|---|
@@ -36,7 +36,7 @@ The schedule finds a *crowd* when 250 writes have run in 10 ms. A batch then end
 
 **Wrong guesses.** We suspected that gathering mistook these clients for a stream, and that the least stride alone was at fault. [An earlier patch](real-rates.md#clients-that-take-turns) overlapped syncs and gained nothing, perhaps because it did not cut the batch.
 
-**What stands in the way.** At 15 µs a write, one writer can make 66,000 a second, which is PostgreSQL's rate. Its profile is flat: recording and editing the row take 30%, running the statement 20%, and ending the batch 12%. The 30% includes 14% for finding the insert of a row that a large statement loaded.
+**What stands in the way.** At 15 µs a write, one writer can make 66,000 a second, which is PostgreSQL's rate. With 512 clients it has made 79,000. Its profile is flat: recording and editing the row take 30%, running the statement 20%, and ending the batch 12%. The 30% includes 14% for finding the insert of a row that a large statement loaded.
 
 ## A receiver in calm
 

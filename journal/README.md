@@ -114,6 +114,6 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | How do we measure? | [Baseline](baseline.md), [Bad hour](bad-hour.md) |
 | What happened on real machines? | [Separate machines](separate-machines.md), [Full size](full-size.md), [The bad hour at 900](bad-hour-at-900.md), [Overrun nodes](overrun.md), [The bad hour again](bad-hour-again.md), [Where the time goes](where-the-time-goes.md), [900 nodes again](nine-hundred-again.md) |
 | How far does it scale? | [Fleet size](fleet-size.md), [File size](file-size.md) |
-| What did each release measure? | [Past runs](past-runs.md), [Earlier figures](earlier-figures.md), [Figures of 0.4.0](figures-of-0.4.0.md), [of 0.5.0](figures-of-0.5.0.md) and [of 0.6.0](figures-of-0.6.0.md), [Cost of the fixes](cost-of-the-fixes.md) |
+| What did each release measure? | [Past runs](past-runs.md), [Earlier figures](earlier-figures.md), [Figures of 0.4.0](figures-of-0.4.0.md), [of 0.5.0](figures-of-0.5.0.md) and [of 0.6.0](figures-of-0.6.0.md), [Cost of the fixes](cost-of-the-fixes.md), [Gains at the limits](gains-at-the-limits.md) |
 
 [`bugs/`](bugs) has an account of each bug, with its cause, its fix and its test, and a list of [suspected faults](bugs/suspected.md). [`experiments/`](../experiments/README.md) has the code of the designs that lost.

@@ -32,6 +32,8 @@ The targets of 30 s for a boot and 10 s for a cut are met. **That for bytes is m
 
 ## A region returns
 
+The change that this section measures is [undone](short-cuts.md).
+
 Six nodes in three regions had 4M rows and took 6,000 row changes a second. Two were cut off for 35 s. The command is that of [Short cuts](short-cuts.md#where-the-time-went), with `--duration 47`. Every run passed its checks.
 
 | | 0.6.0 | d9d75bba |

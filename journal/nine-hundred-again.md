@@ -23,7 +23,7 @@ One machine cannot say, since the brief's load takes about 350 cores. The smalle
 | Fifty join under load: the median node, the last, s | 11, 28 | 13, **50** | 12 |
 | 897 join | All in 109 s | **5 in 300 s** | |
 
-Each side is one run, on other hosts, so small differences mean nothing.
+Each side is one run, on other hosts, so small differences mean nothing. The three rows on returns measure [a design](short-cuts.md) that we undid after this run, so heals work as in 0.6.0 again.
 
 ## The run
 
@@ -69,6 +69,6 @@ After 300 s, only the five joiners on the seeds' own machine were ready. About f
 ## What stands in the way
 
 1. **The cost of replaying a row.** [Replaying a short cut](short-cuts.md) gained in the simulator, which charges little for a row. Here 210,000 rows in small transactions took about as long as merging them had. Its one gain is that no node merges.
-2. **A starved node has lost its way out.** In 0.6.0 it followed any merge that it heard of, which also brought it up to date. We infer that this is why the last of the third took 58 s and not 14. A node that is short of CPU should merge when that costs it less.
+2. **That design took away a starved node's way out.** In 0.6.0 it followed any merge that it heard of, which also brought it up to date. We infer that this is why the last of the third took 58 s and not 14. A node that is short of CPU should merge when that costs it less.
 3. **A slow machine still slows the writes that it makes and shows.** They are most of the slowest hundredth. Nothing in the overlay can hide that from its own nodes.
 4. **Bursts need more than a core.** The last run of bursts gave each node 1.6. Here each node's threads waited for a core three to thirty times as long as they ran, and nothing held the writers back enough.

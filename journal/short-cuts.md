@@ -1,6 +1,6 @@
 # Returning from a cut of half a minute
 
-**In short.** A region that was away for 35 s lacked 15 MB of log, which its writer applies in under 2 s. It merged a snapshot instead, and that took 7 s on a few real nodes and 13 s among 900. It now pulls the log as one stream. When a third of a simulated fleet returns, nobody merges, and the p99 excess within a side fell from 1.7 s to 27 ms in one setup, but was 337 ms in another. **But six real nodes on a quiet machine [took 13 to 16 s](gains-at-the-limits.md#a-region-returns), where 0.6.0 took 3.**
+**In short.** A region that was away for 35 s lacked 15 MB of log, which its writer applies in under 2 s. It merged a snapshot instead, and that took 7 s on a few real nodes and 13 s among 900. We had it pull the log as one stream. When a third of a simulated fleet returns, nobody merged, and the p99 excess within a side fell from 1.7 s to 27 ms in one setup, but was 337 ms in another. **But six real nodes on a quiet machine [took 13 to 16 s](gains-at-the-limits.md#a-region-returns), where 0.6.0 took 3.** Among [900](nine-hundred-again.md#what-stands-in-the-way) it gained no time, and starved nodes took far longer. **So it is undone,** and kept as [a patch](../experiments/refill/one-stream.patch). The rest of this entry describes that patch. Why real nodes were so much slower than simulated ones is not traced.
 
 ## Where the time went
 

@@ -118,30 +118,6 @@ fn writes_within_a_side_stay_quick_while_its_nodes_merge_the_other_sides() {
     }
 }
 
-/// So many of twelve regions return, after 150,000 row changes in all.
-fn outage(away_regions: usize) -> Report {
-    let catch_up = CatchUp { away_regions, away_secs: 100, ..CatchUp::default() };
-    let (small, rows) = (setup(Scenario::Outage), 4_000_000);
-    let fleet = Setup { nodes: 48, regions: 12, rate: 1500, row_micros: 8, rows, ..small };
-    run(&Setup { catch_up, seconds: 8, ..fleet })
-}
-
-#[test]
-fn a_region_that_returns_from_a_short_cut_replays_at_its_writers_speed() {
-    let report = outage(1);
-    let reunion = report.reunion.as_ref().unwrap();
-    let is_quick = reunion.seconds[1][1].is_some_and(|last| last < 2.5);
-    assert!(is_quick && reunion.images_made == 0, "{report:?}");
-}
-
-#[test]
-fn sides_that_meet_after_a_short_cut_merge_no_snapshot() {
-    let report = outage(4);
-    let reunion = report.reunion.as_ref().unwrap();
-    let is_quick = reunion.seconds.iter().all(|[median, _]| median.is_some_and(|it| it < 4.0));
-    assert!(is_quick && report.missing == 0 && reunion.images_made == 0, "{report:?}");
-}
-
 #[test]
 fn sides_of_several_regions_each_merge_the_other_sides_in_one_order() {
     for seed in [11, 12] {

@@ -63,7 +63,6 @@ impl Engine {
             self.node.out.act(Action::Sequel(txns));
         }
         self.inbox.hold_backlog(now, self.anti_entropy.may_skip_backlog(now));
-        self.inbox.pace_refill(now, self.anti_entropy.refill());
         self.inbox.set_overrun(self.anti_entropy.is_overrun(now));
         self.inbox.release(now, &mut self.node.out);
         if let Some((from, id)) = self.inbox.take_barred()

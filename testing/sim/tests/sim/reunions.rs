@@ -1,7 +1,5 @@
 //! A region returns with more than the logs keep, and nodes fail while its changes spread.
 
-mod short_cuts;
-
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_core::transfer::Message as Transfer;
 use meshrow_core::wire::{Channel, Envelope, Message};

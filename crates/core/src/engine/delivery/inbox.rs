@@ -18,7 +18,6 @@ mod waits;
 
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-pub use self::backlog::Start;
 use self::backlog::{Pace, is_old, is_paced};
 pub use self::missing::Needs;
 use self::queue::{Queue, weight};

@@ -6,13 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::engine::delivery::inbox::{Inbox, Needs, Start};
+use crate::engine::delivery::inbox::{Inbox, Needs};
 use crate::engine::node::Circle;
 use crate::engine::node::Outbox;
 use crate::engine::sync::fetchers::Fetchers;
 use crate::engine::sync::planner::{Answer, Planner};
 use crate::engine::sync::pulls::{Crossing, Pulls};
-use crate::engine::sync::refill::Refill;
 use crate::engine::sync::views::{MAX_VIEWS, VIEW_LIFE, View, Views, by_distance};
 use crate::engine::{Lane, MAX_PUSHED_TXN_BYTES, Want};
 use crate::fleet_state::FleetState;
@@ -37,6 +36,8 @@ pub(super) const SHORT_GAP: u64 = 64;
 /// Of a longer one that holds live changes up, this many versions are pulled at a time.
 const PRESSING_STEP: u64 = 1024;
 const PRESSING_PAUSE: Micros = 5 * MILLI;
+/// A node that is merely slow may be some seconds behind, and must not join others' merges for that.
+const LONG_CUT: Micros = 20 * SECOND;
 /// The most ranges that one pull asks for, besides the first of each origin.
 const MAX_LATER_WANTS: usize = 2048;
 
@@ -64,7 +65,6 @@ pub struct AntiEntropy {
     urgent: Vec<(TxnId, Address)>,
     pulls: Pulls,
     planner: Planner,
-    refill: Refill,
     pub fetchers: Fetchers,
     /// The live members of this region, as of the last tick.
     home: Vec<Address>,
@@ -99,7 +99,6 @@ impl AntiEntropy {
             urgent: Vec::new(),
             pulls: Pulls::default(),
             planner: Planner::default(),
-            refill: Refill::default(),
             fetchers: Fetchers::default(),
             home: Vec::new(),
             press_at: 0,
@@ -121,13 +120,7 @@ impl AntiEntropy {
 
     /// Whether a snapshot may be about to bring what the inbox has of a backlog.
     pub fn may_skip_backlog(&self, now: Micros) -> bool {
-        // A refill knows the size from its first answer, and ends if that calls for a snapshot.
-        self.refill.start().is_none()
-            && self.planner.may_skip_backlog(now, self.pulls.long_answer_since())
-    }
-
-    pub fn refill(&self) -> Option<Start> {
-        self.refill.start()
+        self.planner.may_skip_backlog(now, self.pulls.long_answer_since())
     }
 
     /// Whether an origin's writes wait for a snapshot, and not because they come too fast.
@@ -178,7 +171,7 @@ impl AntiEntropy {
     pub fn is_catching_up(&self, now: Micros) -> bool {
         self.is_gaining(now)
             || self.is_snapshot_running()
-            || self.pulls.deadline().or(self.refill.deadline()).is_some()
+            || self.pulls.deadline().is_some()
             || self.gaps.values().any(|gap| gap.tries > 0)
     }
 
@@ -215,7 +208,7 @@ impl AntiEntropy {
     /// Whether this donor has heard no more than this node of some origin that has fallen silent.
     pub fn has_rivals(&self, donor: Address, held: &FleetState) -> bool {
         self.views.get(&donor).is_none_or(|View { summary, .. }| {
-            silent_origins(held).any(|(origin, version)| {
+            silent_origins(held, VIEW_LIFE).any(|(origin, version)| {
                 !held.is_ended(origin) && summary.version(origin) <= version + SHORT_GAP
             })
         })
@@ -237,6 +230,8 @@ impl AntiEntropy {
     ) -> bool {
         let sealed_off = self.planner.is_sealed_off(now, &summary, around.inbox.admitted());
         let peer = (from, summary.standing);
+        let is_followed = self.planner.follows(now, from)
+            && was_cut_off_for(LONG_CUT, around.inbox.admitted(), &summary);
         let grace = if around.ready && !was_cut_off(around.inbox.admitted(), &summary) {
             SUMMARY_GRACE
         } else {
@@ -254,7 +249,7 @@ impl AntiEntropy {
             }
         }
         self.scan_by(now + grace);
-        self.plan(|planner, views| planner.on_summary(now, peer, sealed_off, views, around))
+        self.plan(|planner, _| planner.on_summary(now, peer, (sealed_off, is_followed), around))
     }
 
     /// Returns true if this starts the search for a snapshot's donor.
@@ -265,17 +260,9 @@ impl AntiEntropy {
         part: &Pulled,
         around: &Surroundings,
     ) -> bool {
-        if !part.fragments.is_empty() && self.pulls.is_refill(part.request) {
-            self.refill.on_gain(now);
-        }
         let Some((answer, unserved)) = self.pulls.on_part(now, from, part) else { return false };
-        let Answer { ref wants, rest, link, is_refill, .. } = answer;
+        let Answer { ref wants, rest, link, .. } = answer;
         self.scan_by(now);
-        if is_refill {
-            self.refill.on_answer(now, from, rest, link.bytes > 0);
-            self.planner.on_refilled(now, answer);
-            return false;
-        }
         // A peer that has no place for this node says what it has left, and sends none of it.
         let leaves_more = matches!(rest, Rest::More(_)) && link.bytes > 0;
         if let Some(unserved) = unserved.filter(|_| leaves_more) {
@@ -314,7 +301,6 @@ impl AntiEntropy {
     /// See [`Planner::follow`].
     pub fn follow(&mut self, now: Micros, donor: Address) {
         self.planner.follow(now, donor);
-        self.refill.on_news_of_merge(now);
     }
 
     pub fn on_pushed(&mut self, now: Micros, from: Address, bytes: usize) {
@@ -398,7 +384,6 @@ impl AntiEntropy {
 
         let paused = around.expelled || (self.is_snapshot_running() && !around.ready);
         if paused {
-            self.refill.give_up(now);
             self.views.values_mut().for_each(|view| view.pull_at = None);
         } else if !around.inbox.is_writer_busy() {
             let needs = around.inbox.needs();
@@ -409,15 +394,13 @@ impl AntiEntropy {
             if self.is_snapshot_running() || around.inbox.is_outrun() {
                 self.pull_pressing(now, around, &needs, out);
             }
-            self.pull_refill(now, around, &needs, out);
             self.pull_from_views(now, around, &needs, out);
             self.pull_gaps(now, (around, circle), &needs, out);
         }
         self.urgent.clear();
 
         let views = self.views.values().filter_map(|view| view.pull_at);
-        let others = [self.pulls.deadline(), self.planner.deadline(), self.refill.deadline()];
-        let next = views.chain(others.into_iter().flatten()).min();
+        let next = views.chain(self.pulls.deadline()).chain(self.planner.deadline()).min();
         self.scan_at = next.map(|at| if at <= now { now + SCAN } else { at });
         donors
     }
@@ -443,19 +426,6 @@ impl AntiEntropy {
         }
     }
 
-    fn pull_refill(&mut self, now: Micros, around: &Surroundings, needs: &Needs, out: &mut Outbox) {
-        let is_planned = self.planner.deadline().is_some() || self.is_snapshot_running();
-        if is_planned || !around.ready || self.is_overrun(now) {
-            return self.refill.give_up(now);
-        }
-        let Self { refill, home, fetchers, pulls, rng, .. } = self;
-        let due =
-            refill.tick(now, (around.inbox, home), (fetchers, needs), pulls.awaits_refill(), rng);
-        if let Some((peer, wants)) = due {
-            self.send_pull_as(Crossing::Refill, now, (peer, wants), around, out);
-        }
-    }
-
     fn pull_from_views(
         &mut self,
         now: Micros,
@@ -475,7 +445,6 @@ impl AntiEntropy {
             let is_due = |(origin, until): &&(OriginId, u64)| {
                 *until > inbox.admitted().version(*origin)
                     && !self.pulls.asks_for(*origin)
-                    && !self.refill.has(*origin)
                     && (!inbox.is_stocked() || inbox.next_missing(now, *origin, needs).is_some())
             };
             // Pulls to near peers that have none of it keep the origins busy much of the time.
@@ -539,8 +508,7 @@ impl AntiEntropy {
         if inbox.admitted().is_empty() {
             return;
         }
-        let mut obstacles = inbox.obstacles(needs);
-        obstacles.retain(|origin, _| !self.refill.has(*origin));
+        let obstacles = inbox.obstacles(needs);
         self.gaps.retain(|origin, _| obstacles.contains_key(origin));
         let near = self.rng.choice(around.nearest.iter().take(8)).copied();
         let home = &circle[..circle.iter().take_while(|(_, elsewhere)| !elsewhere).count()];
@@ -648,6 +616,8 @@ impl AntiEntropy {
         around: &Surroundings,
         out: &mut Outbox,
     ) -> u64 {
+        let resume = wants.iter().flat_map(|want| around.inbox.partly_here(want)).collect();
+        let request = self.rng.u64(..1 << 28);
         let is_far_off =
             |it: &Want| self.fetchers.is_behind_full_link(now, around.inbox.admitted(), it.origin);
         let yields = !self.home.contains(&peer) && wants.iter().any(is_far_off);
@@ -656,21 +626,8 @@ impl AntiEntropy {
             true => Crossing::Yielding,
             false => Crossing::Free,
         };
-        self.send_pull_as(way, now, (peer, wants), around, out)
-    }
-
-    fn send_pull_as(
-        &mut self,
-        way: Crossing,
-        now: Micros,
-        (peer, wants): (Address, Vec<Want>),
-        around: &Surroundings,
-        out: &mut Outbox,
-    ) -> u64 {
-        let resume = wants.iter().flat_map(|want| around.inbox.partly_here(want)).collect();
-        let request = self.rng.u64(..1 << 28);
         let budget_bytes = self.pulls.begin(now, request, peer, wants.clone(), way);
-        let manner = Manner { yields: way.yields(), without_rows: around.is_bare };
+        let manner = Manner { yields, without_rows: around.is_bare };
         let pull = Pull { request, wants, resume, budget_bytes, manner };
         out.send_on(Lane::Datagram, peer, Message::Pull(pull));
         request
@@ -679,11 +636,15 @@ impl AntiEntropy {
 
 /// Whether the peer has much of an origin from which nothing has come for seconds. No push brings that.
 fn was_cut_off(held: &FleetState, peer: &VersionVector) -> bool {
-    silent_origins(held).any(|(origin, version)| peer.version(origin) > version + SHORT_GAP)
+    was_cut_off_for(VIEW_LIFE, held, peer)
+}
+
+fn was_cut_off_for(span: Micros, held: &FleetState, peer: &VersionVector) -> bool {
+    silent_origins(held, span).any(|(origin, version)| peer.version(origin) > version + SHORT_GAP)
 }
 
 /// Each with the version that is held of it.
-fn silent_origins(held: &FleetState) -> impl Iterator<Item = (OriginId, u64)> {
-    let silent = held.origins().iter().filter(move |(_, it)| it.time + VIEW_LIFE < held.clock());
+fn silent_origins(held: &FleetState, span: Micros) -> impl Iterator<Item = (OriginId, u64)> {
+    let silent = held.origins().iter().filter(move |(_, it)| it.time + span < held.clock());
     silent.map(|(origin, it)| (*origin, it.version))
 }

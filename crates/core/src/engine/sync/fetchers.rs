@@ -50,7 +50,7 @@ pub struct Fetchers {
     hogs: BTreeMap<OriginId, Micros>,
 }
 
-pub fn region_of(held: &FleetState, origin: OriginId) -> Option<&str> {
+fn region_of(held: &FleetState, origin: OriginId) -> Option<&str> {
     Some(&held.member(held.origins().get(&origin)?.member)?.member_info.region)
 }
 

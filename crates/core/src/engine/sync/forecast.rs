@@ -10,9 +10,8 @@ use crate::ids::{Address, MILLI, Micros, OriginId, SECOND};
 use crate::wire::{Left, Rest, Want};
 
 /// A replay that ends within this time of its start is left alone, since it asks less of other nodes.
-/// The second is for a node that answers nobody meanwhile, or whose side is merging. A backlog at the slow
-/// pace gets no such time, unless a snapshot has just left it: nodes replay it out of step, and hold each
-/// other's writes up.
+/// The second is for a node that answers nobody meanwhile. A backlog beside live writes gets no such
+/// time, unless a snapshot has just left it: nodes replay it out of step, and hold each other's writes up.
 const PATIENCE: [Micros; 2] = [7 * SECOND, 3 * SECOND];
 /// The writer's speed counts once it has been timed for this long, and the link's for longer, since
 /// a connection starts slowly. Both forget what is much older.
@@ -177,8 +176,6 @@ pub struct Standpoint {
     pub takes_changes: bool,
     /// How long a snapshot lately took it.
     pub last_took: Micros,
-    /// Whether others of its side are merging one.
-    pub follows: bool,
 }
 
 impl Standpoint {
@@ -242,10 +239,6 @@ impl Forecast {
         }
     }
 
-    pub fn forget_left(&mut self) {
-        self.left.clear();
-    }
-
     pub fn time_link(&mut self, now: Micros, link: Speed) {
         self.link.add(link, LINK_SAMPLE);
         self.answered_at = now;
@@ -280,13 +273,12 @@ impl Forecast {
     pub fn donor(&self, now: Micros, meter: &Meter, node: Standpoint) -> Option<Address> {
         let is_paced = node.pace.bytes > 0
             && node.is_serving
-            && (node.last_took == 0 || node.follows)
+            && node.last_took == 0
             && !meter.is_strained(now);
-        let is_hurried = !node.is_serving || node.follows && !meter.is_strained(now);
         let is_much = self.file_bytes > 0 && self.left_bytes() + node.waiting > SNAPSHOT_LOG_BYTES;
         let [replay, snapshot] =
             (is_much && now >= self.turn_ends).then(|| self.times(now, meter, node))?;
-        let patience = if is_paced { 0 } else { PATIENCE[usize::from(is_hurried)] };
+        let patience = if is_paced { 0 } else { PATIENCE[usize::from(!node.is_serving)] };
         let excused = meter.strained_at.filter(|_| node.is_overrun).map(|at| at + OVERRUN_PATIENCE);
         let allowed = (self.began + patience).max(excused.unwrap_or(0)).saturating_sub(now);
         // Speeds may mislead, and one snapshot must not lead to the next for ever.
@@ -313,7 +305,6 @@ mod tests {
         lacks_old: true,
         takes_changes: true,
         last_took: 0,
-        follows: false,
     };
 
     /// Each of the peers has so much left of an origin of its own.
@@ -353,13 +344,6 @@ mod tests {
         let paced = Standpoint { pace: Speed { bytes: 2_500_000, time: SECOND }, ..NODE };
         let turns = |left, node| turns(&forecast(100 * MB, &[left], 850 * MB), [8 * MB, 0], node);
         assert!(turns(5 * MB, paced) && !turns(5 * MB, NODE) && !turns(3 * MB, paced));
-    }
-
-    #[test]
-    fn a_node_follows_its_side_into_a_merge_only_if_its_replay_would_take_seconds() {
-        let follower = Standpoint { follows: true, ..NODE };
-        let turns = |left, node| turns(&forecast(100 * MB, &[left], 200 * MB), [8 * MB, 0], node);
-        assert!(turns(35 * MB, follower) && !turns(35 * MB, NODE) && !turns(10 * MB, follower));
     }
 
     #[test]

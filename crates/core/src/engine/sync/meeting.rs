@@ -19,7 +19,7 @@ use foldhash::quality::FixedState;
 use crate::engine::Action;
 use crate::engine::delivery::inbox::Inbox;
 use crate::engine::node::Node;
-use crate::fleet_state::{FleetState, Origin};
+use crate::fleet_state::Origin;
 use crate::ids::{Address, MILLI, Micros, OriginId, SECOND, TxnId};
 use crate::wire::{Merger, Message, Purpose};
 
@@ -31,7 +31,7 @@ const NEWS_DELAY: Micros = 10 * MILLI;
 const LIFE: Micros = 2500 * MILLI;
 /// No draft is kept back for longer. A far region can be 4 s behind, on new connections.
 const PATIENCE: Micros = 8 * SECOND;
-/// How often a node that is not merging looks at the donors of those that are.
+/// How often a node that is not merging asks another's donor what it has.
 const LOOK: Micros = SECOND;
 /// In this time news crosses the fleet twice, so that all have heard of each donor that any has named.
 const CHOOSING: Micros = 600 * MILLI;
@@ -54,8 +54,6 @@ pub struct Meeting {
     tell_at: Option<Micros>,
     beat: u32,
     look_at: Micros,
-    /// The donors that it has asked what they have, and until when that is enough.
-    asked: BTreeMap<Address, Micros>,
 }
 
 impl Meeting {
@@ -149,7 +147,7 @@ impl Meeting {
         Some(donors)
     }
 
-    /// Gives a donor of others of this side, if this node might join them.
+    /// Gives a donor of others of this side, if this node should join them.
     pub fn on_merging(
         &mut self,
         node: &mut Node,
@@ -162,11 +160,6 @@ impl Meeting {
         mergers.retain(|it| {
             node.durable.contains(it.last) && !inbox.newcomers().contains(&it.last.origin)
         });
-        // Nor is a merge any news here if this node hears from its donor, and so lacks little of that side.
-        if self.own.is_none() {
-            let heard = live_authors(inbox.admitted());
-            mergers.retain(|it| !heard.contains(&it.donor));
-        }
         if mergers.iter().filter(|it| self.add(now, **it)).count() > 0 {
             self.tell_at = Some(self.tell_at.unwrap_or(Micros::MAX).min(now + NEWS_DELAY));
         }
@@ -183,12 +176,7 @@ impl Meeting {
         });
         let Merger { donor, .. } = node.rng.choice(mergers).filter(|_| is_merging != Some(true))?;
         self.look_at = now + LOOK;
-        // The donor would otherwise be asked by the whole fleet, for as long as the merge takes.
-        self.asked.retain(|_, until| now < *until);
-        self.asked.entry(donor).or_insert_with(|| {
-            node.send_summary(donor, Some(Purpose::Exchange), None);
-            now + PATIENCE
-        });
+        node.send_summary(donor, Some(Purpose::Exchange), None);
         inbox.has_live_writes(now).then_some(donor)
     }
 
@@ -223,14 +211,11 @@ impl Meeting {
 
 /// Whether a member of another region has lately written.
 fn hears_from_abroad(node: &Node) -> bool {
-    let live = live_authors(&node.durable);
-    node.durable.members().any(|(_, it)| {
-        it.member_info.region != node.member_info.region && live.contains(&it.member_info.address)
-    })
-}
-
-/// Those of which a recent write is held.
-fn live_authors(held: &FleetState) -> BTreeSet<Address> {
+    let held = &node.durable;
     let is_live = |origin: &&Origin| origin.time + LIFE >= held.clock();
-    held.origins().values().filter(is_live).filter_map(|it| it.address).collect()
+    let live = BTreeSet::from_iter(held.origins().values().filter(is_live).map(|it| it.address));
+    held.members().any(|(_, it)| {
+        it.member_info.region != node.member_info.region
+            && live.contains(&Some(it.member_info.address))
+    })
 }

@@ -10,7 +10,6 @@ mod forecast;
 pub(super) mod meeting;
 mod planner;
 mod pulls;
-pub(super) mod refill;
 pub(super) mod repeats;
 pub(super) mod serve;
 pub(super) mod spreading;

@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 
 use super::anti_entropy::{SHORT_GAP, Surroundings};
 use super::forecast::{Forecast, Meter, Speed, Standpoint};
-use super::refill::LONGEST_CUT;
 use super::views::{VIEW_LIFE, View, Views, by_distance};
 use crate::engine::delivery::inbox::MAX_ARREARS_BYTES;
 use crate::fleet_state::FleetState;
@@ -25,8 +24,6 @@ const OVERRUN_GONE_GRACE: Micros = 3 * SECOND;
 const OVERRUN_LIFE: Micros = 3 * SECOND;
 /// A log that has lost this many transactions was cut back, and the others will have been too.
 const TRIMMED: u64 = 2000;
-/// After a long cut, a node that lacks this many transactions joins its side's merge without weighing them.
-const PLAINLY_MUCH: u64 = 5000;
 /// When a snapshot is plainly needed, nearer peers have this long to offer themselves.
 const DONOR_GRACE: Micros = 50 * MILLI;
 /// How long pulls may bring a node no nearer to the fleet's prune point.
@@ -84,7 +81,6 @@ pub struct Answer {
     pub rest: Rest,
     pub link: Speed,
     pub is_long: bool,
-    pub is_refill: bool,
 }
 
 impl Planner {
@@ -137,11 +133,9 @@ impl Planner {
         &mut self,
         now: Micros,
         (from, standing): (Address, Standing),
-        is_sealed_off: bool,
-        views: &Views,
+        (is_sealed_off, is_followed): (bool, bool),
         around: &Surroundings,
     ) -> bool {
-        let is_followed = self.follows_at_once(now, from, views, around.inbox.admitted());
         let is_needed = match standing {
             Standing::Ready => around.expelled || is_sealed_off || is_followed,
             // It may be waiting for this node's transactions, when a whole fleet starts.
@@ -158,26 +152,15 @@ impl Planner {
         views: &Views,
         around: &Surroundings,
     ) -> bool {
+        let Answer { from, wants, rest, link, is_long } = answer;
         // One answer may cover few of the origins, and summaries show the rest.
-        let is_first =
-            self.forecast.is_none() && matches!(answer.rest, Rest::More(_)) && around.ready;
-        if is_first {
-            self.sizing_until = now + SIZING;
-        }
-        self.note_size(now, &answer);
-        let Answer { from, wants, rest, .. } = answer;
-        is_first || rest == Rest::Gone && self.on_gone(now, (from, wants), views, around)
-    }
-
-    /// A refill's answer covers all origins. If a log lacks some, ordinary pulls find out which.
-    pub fn on_refilled(&mut self, now: Micros, answer: Answer) {
-        self.note_size(now, &answer);
-    }
-
-    fn note_size(&mut self, now: Micros, answer: &Answer) {
-        let Answer { from, ref wants, rest, link, is_long, is_refill } = *answer;
+        let mut is_first = false;
         if is_long || matches!(rest, Rest::More(_)) {
             let began = if now < self.merging_until { self.behind_since } else { now };
+            is_first = self.forecast.is_none() && matches!(rest, Rest::More(_)) && around.ready;
+            if is_first {
+                self.sizing_until = now + SIZING;
+            }
             self.forecast.get_or_insert_with(|| {
                 self.meter.on_replay_begun(now);
                 Forecast::new(began)
@@ -187,15 +170,13 @@ impl Planner {
         if let Some(forecast) = &mut self.forecast {
             // An empty answer that leaves nothing may only mean that the peer is busy.
             if link.bytes > 0 || rest != Rest::Nothing {
-                if is_refill {
-                    forecast.forget_left();
-                }
-                forecast.on_answer(now, from, wants, rest);
+                forecast.on_answer(now, from, &wants, rest);
             }
             if is_long {
                 forecast.time_link(now, link);
             }
         }
+        is_first || rest == Rest::Gone && self.on_gone(now, (from, wants), views, around)
     }
 
     /// A peer holds what was wanted, but its log does not.
@@ -259,31 +240,16 @@ impl Planner {
         self.plan(now, GONE_GRACE, from, vec![want])
     }
 
-    /// Others of this node's side have begun to merge a snapshot. Nodes judge a gap a little differently
-    /// and at different times, and one that replayed it would be out of step. So this one turns sooner.
+    /// Others of this node's side have begun to merge a snapshot of this donor. Nodes judge a gap a
+    /// little differently and at different times, but one that replayed it would be out of step.
     pub fn follow(&mut self, now: Micros, donor: Address) {
         self.followed = Some((donor, now + FIRST_ANSWER));
     }
 
-    /// Whether to take this peer's snapshot without pulling first. A far peer's first answer takes so long
-    /// that the side would not wait for this node.
-    fn follows_at_once(
-        &self,
-        now: Micros,
-        peer: Address,
-        views: &Views,
-        held: &FleetState,
-    ) -> bool {
-        let is_followed = self.followed.is_some_and(|(donor, until)| donor == peer && now < until);
-        let lacked = |view: &View| {
-            let silent = held.origins().iter().filter(|it| it.1.time + LONGEST_CUT < held.clock());
-            let counts =
-                silent.map(|(id, it)| view.summary.version(*id).saturating_sub(it.version));
-            counts.fold(0, u64::saturating_add)
-        };
-        is_followed
+    /// Whether to take a snapshot of this peer, should its summary show that it was cut off.
+    pub fn follows(&self, now: Micros, peer: Address) -> bool {
+        self.followed.is_some_and(|(donor, until)| donor == peer && now < until)
             && !self.meter.is_strained(now)
-            && views.get(&peer).is_some_and(|view| lacked(view) >= PLAINLY_MUCH)
     }
 
     /// Whether this node is behind because live writes came faster than it could apply them.
@@ -327,7 +293,6 @@ impl Planner {
             lacks_old,
             takes_changes,
             last_took,
-            follows: self.followed.is_some_and(|(_, until)| now < until),
         };
         let donor = forecast.donor(now, &self.meter, node)?;
         (may_save_time && self.plan(now, DONOR_GRACE, donor, Vec::new())).then_some(donor)
@@ -447,8 +412,7 @@ mod tests {
                 let is_long = *second == served_at;
                 let rest = if is_long { Rest::Nothing } else { Rest::Gone };
                 let wants = vec![Want { origin: OriginId(1), after: 0, until: 9 }];
-                let link = Speed::default();
-                let answer = Answer { from, wants, rest, link, is_long, is_refill: false };
+                let answer = Answer { from, wants, rest, link: Speed::default(), is_long };
                 planner.on_answer(second * SECOND, answer, &Views::new(), &around)
             })
         };
@@ -472,7 +436,6 @@ mod tests {
             lacks_old: true,
             takes_changes,
             last_took: 0,
-            follows: false,
         };
         let donor = |now| planner.forecast.as_ref()?.donor(now, &planner.meter, node);
         assert_eq!([2 * SECOND, 10 * SECOND].map(donor), [None, Some(peer)]);

@@ -40,14 +40,6 @@ pub enum Crossing {
     Yielding,
     /// It is full of other origins' backlog, which a short answer passes.
     Passing,
-    /// It is a [refill](super::refill)'s, and no other takes its budget.
-    Refill,
-}
-
-impl Crossing {
-    pub fn yields(self) -> bool {
-        matches!(self, Self::Yielding | Self::Passing)
-    }
 }
 
 #[derive(Debug)]
@@ -72,7 +64,6 @@ struct Outstanding {
     wants: Vec<Want>,
     /// It has the full budget. Only one at a time does, so that the answers fit in the inbox.
     is_main: bool,
-    is_refill: bool,
     asked_at: Micros,
     /// When the first part came, and the latest.
     begun_at: Micros,
@@ -130,14 +121,6 @@ impl Pulls {
         self.awaited().any(|pull| pull.peer == peer)
     }
 
-    pub fn is_refill(&self, request: u64) -> bool {
-        self.by_request.get(&request).is_some_and(|pull| pull.is_refill)
-    }
-
-    pub fn awaits_refill(&self) -> bool {
-        self.awaited().any(|pull| pull.is_refill)
-    }
-
     /// When the oldest long answer began that has yet to end.
     pub fn long_answer_since(&self) -> Option<Micros> {
         self.awaited().filter(|pull| pull.is_long).map(|pull| pull.begun_at).min()
@@ -160,16 +143,14 @@ impl Pulls {
         wants: Vec<Want>,
         way: Crossing,
     ) -> u32 {
-        let is_refill = way == Crossing::Refill;
-        let is_main =
-            is_refill || way != Crossing::Passing && !self.awaited().any(|pull| pull.is_main);
+        let is_main = way != Crossing::Passing && !self.awaited().any(|pull| pull.is_main);
         self.asked.extend(wants.iter().map(|want| want.origin));
         let pull = Outstanding {
-            unserved: way.yields().then(|| wants.iter().map(|want| want.origin).collect()),
+            unserved: (way != Crossing::Free)
+                .then(|| wants.iter().map(|want| want.origin).collect()),
             peer,
             wants,
             is_main,
-            is_refill,
             asked_at: now,
             begun_at: now,
             heard_at: now,
@@ -247,13 +228,11 @@ impl Pulls {
         }
         let beside_bytes = if part.is_long { pull.beside_bytes } else { 0 };
         let link = Speed { bytes: pull.bytes + beside_bytes, time: now - pull.begun_at };
-        let Outstanding { wants, is_refill, unserved, .. } = pull;
-        Some((Answer { from, wants, rest, link, is_long: part.is_long, is_refill }, unserved))
+        Some((Answer { from, wants: pull.wants, rest, link, is_long: part.is_long }, pull.unserved))
     }
 
     pub fn on_unreachable(&mut self, peer: Address) {
-        // Just after a heal, such news is mostly of what was sent before it. Silence still ends the pull.
-        self.by_request.retain(|_, pull| pull.peer != peer || pull.is_refill);
+        self.by_request.retain(|_, pull| pull.peer != peer);
         self.distant.remove(&peer);
         self.list_asked();
     }

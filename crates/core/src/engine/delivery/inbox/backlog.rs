@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use super::Inbox;
 use crate::fleet_state::{FleetState, Origin};
-use crate::ids::{Address, HlcTimestamp, Micros, OriginId, SECOND};
+use crate::ids::{HlcTimestamp, Micros, OriginId, SECOND};
 use crate::rows::EffectReader;
 use crate::txn::Txn;
 
@@ -21,14 +21,9 @@ use crate::txn::Txn;
 const OLD: Micros = 5 * SECOND;
 /// It takes the writer about half a core.
 pub(super) const ROWS_PER_SECOND: u64 = 50_000;
-/// A refill is over too soon for slower nodes to fall far behind.
-const REFILL_ROWS_PER_SECOND: u64 = 100_000;
 /// Nodes hear of a backlog up to a second apart, so the pace starts here and grows by two for
 /// each row taken. It is full after 1.6 s.
 const FIRST_ROWS_PER_SECOND: u64 = 2_000;
-/// All nodes of a side see a refill begin at once. They wait this long instead, until the furthest has
-/// rows too.
-const HEAD_START: Micros = 2 * SECOND;
 /// How much lost time a node makes up.
 const CREDIT: Micros = SECOND;
 /// After this long without backlog the pace starts afresh, and without live writes none is kept.
@@ -41,14 +36,6 @@ const USUAL_ROW_BYTES: u64 = 50;
 /// Counting stops here, so that it never takes long.
 const MOST_COUNTED: u64 = 20_000;
 
-/// Where a refill stands, for the pace at which its backlog is applied.
-#[derive(Clone, Copy, Debug)]
-pub struct Start {
-    /// All nodes of a side see the first pushes at about this time.
-    pub at: Micros,
-    pub keeps_pace: bool,
-}
-
 #[derive(Debug, Default)]
 pub struct Pace {
     next_at: Micros,
@@ -57,8 +44,6 @@ pub struct Pace {
     bytes: u64,
     /// Until when there is a live stream to spare.
     live_until: Micros,
-    /// The last refill, and until when it sets the pace.
-    refill: Option<(Start, Micros)>,
     /// A snapshot may bring all of the backlog, so it goes only as far as live transactions need it.
     is_held: bool,
     /// The origins that a snapshot has just brought from far behind, and until when that counts. After a
@@ -73,15 +58,7 @@ impl Pace {
     }
 
     pub fn is_due(&self, now: Micros) -> bool {
-        let is_time = match self.refill(now) {
-            Some(start) => !start.keeps_pace || now >= self.next_at.max(start.at + HEAD_START),
-            None => now >= self.next_at,
-        };
-        !self.is_held && is_time || now >= self.live_until
-    }
-
-    fn refill(&self, now: Micros) -> Option<Start> {
-        self.refill.filter(|(_, until)| now < *until).map(|(start, _)| start)
+        !self.is_held && now >= self.next_at || now >= self.live_until
     }
 
     /// Counts a transaction of the backlog, whether or not it was due.
@@ -95,10 +72,7 @@ impl Pace {
         }
         (self.rows, self.taken_at) = (self.rows + rows, now);
         self.bytes += txn.encoded_len() as u64;
-        let rate = match self.refill(now) {
-            Some(_) => REFILL_ROWS_PER_SECOND,
-            None => ROWS_PER_SECOND.min(FIRST_ROWS_PER_SECOND + 2 * self.rows),
-        };
+        let rate = ROWS_PER_SECOND.min(FIRST_ROWS_PER_SECOND + 2 * self.rows);
         self.next_at = self.next_at.clamp(now.saturating_sub(CREDIT), now) + rows * SECOND / rate;
     }
 
@@ -112,24 +86,6 @@ impl Inbox {
         self.queues.get(&origin).is_some_and(|queue| queue.is_backlog)
     }
 
-    /// The origins that have a transaction waiting.
-    pub fn waiting_origins(&self) -> impl Iterator<Item = OriginId> {
-        self.queues.keys().copied()
-    }
-
-    /// Who sent the latest of an origin's waiting transactions, and how long the first was on its way.
-    /// That time has an offset, which is the same for all origins.
-    pub fn arrival(&self, origin: OriginId) -> Option<(Address, i64)> {
-        let queue = self.queues.get(&origin)?;
-        Some((queue.source, queue.moved_at.wrapping_sub(queue.head()?.stamp().time) as i64))
-    }
-
-    /// A refill's pace outlasts it, since what it has brought is yet to be applied.
-    pub fn pace_refill(&mut self, now: Micros, start: Option<Start>) {
-        let until = |start: Start| (start, now.max(start.at + HEAD_START) + QUIET);
-        self.pace.refill = start.map(until).or(self.pace.refill);
-    }
-
     /// Whether the next transaction of this origin could be old enough to be backlog.
     pub fn may_be_backlog(&self, origin: OriginId) -> bool {
         let held = self.admitted.origins().get(&origin);
@@ -137,12 +93,8 @@ impl Inbox {
     }
 
     /// The pace in bytes, if one is kept, or would be once a backlog was begun. `lacks_old` says
-    /// that what is still to be pulled [may be one](Self::may_be_backlog). A refill's does not count,
-    /// since it is near the writer's speed.
+    /// that what is still to be pulled [may be one](Self::may_be_backlog).
     pub fn paced_bytes_per_second(&self, now: Micros, lacks_old: bool) -> Option<u64> {
-        if self.pace.refill(now).is_some() {
-            return None;
-        }
         let (Pace { rows, bytes, .. }, rate) = (&self.pace, ROWS_PER_SECOND);
         let may_be_old =
             || lacks_old && self.pulled_bytes == 0 || self.queues.values().any(|it| it.is_backlog);

@@ -52,9 +52,12 @@ The same cost in virtual time, for 306 MB. About 3 s of each is the search and t
 - A trial in which no filler came counted as free, so the next followed at once. But on a thin link the filler was only late, and samples took a steady share of it. A late filler now starts the rest.
 - Rests were capped at ten minutes, and a filler was 32 KiB. At 6 kB/s that cost minutes. Rests now grow without a limit, and start afresh when the rate changes fourfold.
 - Witnesses were at first only the listed donors. A node that knew of one donor would then have waited 45 s for it after its death. We found that by reading.
+- A donor took any slow client for proof that it had room for more. [On 900 nodes its own link was the thin one](bugs/crowd_adds_load_to_slow_donors.md).
+- A neighbour was [no witness to a far source](bugs/node_waits_for_a_far_donor_beside_a_neighbour.md), and a member's rivals were [only the first peers that it heard](bugs/node_stays_with_a_slow_donor.md).
 
 ## What is left
 
+- A donor cannot tell two clients with thin links from a thin link of its own. It assumes the second, so later joiners wait or go elsewhere.
 - A source that gives over 8 MB/s is never left for its rate, since a sample would pass 32 MB.
 - One rival is tried at a time. If the first few are all thin, the sound one is found after rests of 3, 12, 48 and 192 s.
 - An outage in the second or so in which a receiver changes its source still loses the download.

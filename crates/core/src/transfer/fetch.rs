@@ -125,7 +125,10 @@ pub struct Fetch {
     judge: Judge,
     /// See [`silence`]. The last that answered is first, and the others take turns.
     witnesses: Vec<Address>,
-    /// The last rival that won its trial.
+    /// Those of them that are neighbours, while the source is far. They show nothing of the link to
+    /// it, so each counts only if it could give an image itself.
+    bystanders: Vec<Address>,
+    /// The rival that has won its trial, until an offer is taken.
     winner: Option<Address>,
     /// The source that it has turned away from. It is told once another has taken its place.
     former: Option<(Address, ImageId)>,
@@ -171,6 +174,7 @@ impl Fetch {
             rivals: Vec::new(),
             judge: Judge::default(),
             witnesses: Vec::new(),
+            bystanders: Vec::new(),
             winner: None,
             former: None,
             storing_since: 0,
@@ -255,9 +259,13 @@ impl Fetch {
                 answers.insert(from, *presence);
                 return;
             }
-            (Stage::Downloading(contact), Message::Here(_)) if contact.to.address != from => {
+            (Stage::Downloading(contact), Message::Here(presence))
+                if contact.to.address != from =>
+            {
+                let counts =
+                    matches!(presence, Presence::Ready(_)) || !self.bystanders.contains(&from);
                 let witness = self.witnesses.iter().position(|it| *it == from);
-                if let Some(at) = witness.filter(|_| contact.silence.is_quiet(now)) {
+                if let Some(at) = witness.filter(|_| counts && contact.silence.is_quiet(now)) {
                     self.witnesses.swap(0, at);
                     contact.silence.on_witness(now);
                 }
@@ -329,6 +337,7 @@ impl Fetch {
         out.extend(former.map(|(former, image)| Output::Send(former, Message::Leave(image))));
         self.list_rivals(to, offer, rng);
         self.judge.on_new_source(now);
+        self.winner = None;
         let is_new = self.image() != Some(offer.id);
         if is_new {
             // With all of them the source would take this node for finished.

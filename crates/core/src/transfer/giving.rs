@@ -6,13 +6,11 @@ use super::fetch::REPEAT_ASK;
 use super::source::Source;
 use super::{Ask, FILLER_BYTES, ImageId, Message, Output, Presence, Stock, Transfer};
 use crate::fleet_state::FleetState;
-use crate::ids::{Address, Micros, SECOND};
+use crate::ids::{Address, Micros};
 use crate::state::State;
 
 /// Each keeps the pages that have changed since it was made, and up to 24 MB of chunks.
 const MAX_OUTDATED: usize = 4;
-/// One node at a time gets samples, and keeps that right for this long after it last asked.
-const SAMPLER_LIFE: Micros = SECOND;
 
 impl Transfer {
     /// Nodes of this one's region, in random order. A probe shows which of them are there.
@@ -47,13 +45,7 @@ impl Transfer {
             match sources.into_iter().flatten().chain(&mut self.outdated).find(|it| it.id == image)
             {
                 Some(source) if is_own || source.stored() > have => {
-                    return source.admit(
-                        now,
-                        from,
-                        Ask { insist: true, ..ask },
-                        &helpers,
-                        &self.pacer,
-                    );
+                    return source.admit(now, from, Ask { insist: true, ..ask }, &helpers);
                 }
                 // It has no more than the asker, and may be fed by it.
                 Some(_) if ask.relay => return Message::No,
@@ -75,7 +67,7 @@ impl Transfer {
                     Message::Wait
                 }
                 Some(source) if source.suits(now, from, &ask) => {
-                    source.admit(now, from, ask, &helpers, &self.pacer)
+                    source.admit(now, from, ask, &helpers)
                 }
                 _ => Message::No,
             };
@@ -110,7 +102,7 @@ impl Transfer {
             Source::new(now, id, base)
         });
         if is_new || own.suits(now, from, &ask) || own.feeds(from) {
-            own.admit(now, from, ask, &helpers, &self.pacer)
+            own.admit(now, from, ask, &helpers)
         } else {
             Message::No
         }
@@ -123,13 +115,19 @@ impl Transfer {
         expelled || self.is_suspect || held.is_empty() || held.is_closed_out()
     }
 
+    /// Whether nothing suggests that this node's link is full.
+    fn has_spare_link(&self, now: Micros) -> bool {
+        self.sources().all(|source| !source.is_busy() || source.dawdles(now, &self.pacer))
+    }
+
     /// Sets this node's image aside if it does not suit the asker, and only slow or silent clients need it.
     fn make_way(&mut self, now: Micros, from: Address, ask: &Ask) {
+        let has_spare_link = self.has_spare_link(now);
         let is_in_the_way = |own: &mut Source| {
             !own.suits(now, from, ask)
                 && match own.feeds_none_but(from) {
                     true => own.awaits_other_than(from),
-                    false => own.dawdles(now, &self.pacer),
+                    false => own.is_busy() && has_spare_link,
                 }
         };
         if self.outdated.len() >= MAX_OUTDATED && self.own.as_mut().is_some_and(is_in_the_way) {
@@ -175,14 +173,11 @@ impl Transfer {
         far: bool,
         held: &FleetState,
     ) {
-        self.sampler.take_if(|(_, until)| now >= *until);
         let is_able = self.fetched.is_some() || !self.gives_none(held);
-        let is_spare = |source: &Source| !source.is_busy() || source.dawdles(now, &self.pacer);
-        if !self.sampler.map_or_else(|| is_able && self.sources().all(is_spare), |it| it.0 == from)
-        {
+        let is_free = is_able && self.has_spare_link(now);
+        if !self.sampling.allows(now, from, is_free) {
             return;
         }
-        self.sampler = Some((from, now + SAMPLER_LIFE));
         // Something on the path may compress.
         let mut filler = vec![0; FILLER_BYTES];
         self.rng.fill(&mut filler);

@@ -26,6 +26,7 @@ mod message;
 mod meter;
 mod pacer;
 mod places;
+mod sampling;
 mod source;
 mod stream;
 #[cfg(test)]
@@ -44,6 +45,7 @@ pub use self::message::{
     Ask, CHUNK_BYTES, FILLER_BYTES, ImageId, Manifest, Message, Presence, Route, Stock,
 };
 use self::pacer::Pacer;
+use self::sampling::Sampling;
 use self::source::Source;
 use crate::fleet_state::{Base, FleetState, Install};
 use crate::ids::{Address, MemberId, Micros, SECOND, TxnId};
@@ -156,8 +158,7 @@ pub struct Transfer {
     own: Option<Source>,
     /// Its older ones, which take no new clients, and are kept for slow or silent ones.
     outdated: Vec<Source>,
-    /// Who may have samples, and until when.
-    sampler: Option<(Address, Micros)>,
+    sampling: Sampling,
     /// Another node's image.
     fetched: Option<Source>,
     /// The one before that, which slower nodes are still fetching from here.
@@ -199,7 +200,7 @@ impl Transfer {
             is_suspect: false,
             own: None,
             outdated: Vec::new(),
-            sampler: None,
+            sampling: Sampling::default(),
             fetched: None,
             earlier: None,
             fetch: None,
@@ -392,6 +393,11 @@ impl Transfer {
     fn on_offer(&mut self, now: Micros, from: Address, offer: Box<Manifest>, held: &FleetState) {
         let is_own = self.is_own(offer.id);
         let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.is_asking(from)) else { return };
+        let lacks_part = |begun: &Manifest| begun.fleet_state.is_ahead_anywhere(&offer.fleet_state);
+        let begun = self.fetched.as_ref().and_then(Source::manifest);
+        if fetch.is_trying_stranger() && begun.is_some_and(lacks_part) {
+            return fetch.pass_over(now, offer.id, &mut self.out);
+        }
         // The node may have stepped down since the fetch began.
         let may_be_kept = self.kept_side.on_offer(&offer) && offer.fleet_state.is_retired(self.me);
         let is_overruled = may_be_kept

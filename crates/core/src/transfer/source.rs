@@ -11,8 +11,6 @@ use crate::ids::{Address, MILLI, Micros, SECOND};
 
 /// Even those who insist are turned away past this many.
 const MAX_CLIENTS: usize = 4;
-/// ...or this many, if those dawdle and the asker resumes.
-const MAX_DAWDLERS: usize = 8;
 /// ...or this many abroad, unless they resume. They share a budget, and all whom they feed go at
 /// their pace.
 const MAX_FAR_CLIENTS: usize = 2;
@@ -151,19 +149,16 @@ impl Source {
         self.base.is_none() && self.manifest.is_none() && !self.feeds(joiner)
     }
 
-    /// Whether its clients' own links keep them from using even a quarter of the budget, and will for long.
+    /// Whether a lone client uses under a quarter of the budget, and will for long. Its own link may be
+    /// thin. Two slow clients point to this node's link instead, which must then be given no more to carry.
     pub fn dawdles(&self, now: Micros, pacer: &Pacer) -> bool {
-        let measure = |client: &Client| {
+        let is_slow = |client: &Client| {
             let rate = client.meter.as_ref().filter(|it| !it.is_starved(now))?.rate?;
             let left = self.known_chunks().saturating_sub(client.stream.as_ref()?.have() as u64);
             let bytes = left.saturating_mul(self.offsets.last()?.checked_div(self.stored())?);
-            Some((rate, bytes > rate * (LONG / SECOND)))
+            Some(4 * rate < pacer.rate(None) && bytes > rate * (LONG / SECOND))
         };
-        let all: Option<Vec<_>> = self.clients.iter().map(measure).collect();
-        all.is_some_and(|all| {
-            all.iter().any(|it| it.1)
-                && 4 * all.iter().map(|it| it.0).sum::<u64>() < pacer.rate(None)
-        })
+        matches!(&self.clients[..], [client] if is_slow(client) == Some(true))
     }
 
     /// Whether it keeps the image for a client, other than `peer`, that has fallen silent.
@@ -204,14 +199,7 @@ impl Source {
     }
 
     /// `helpers` are neighbours of this node, for detours.
-    pub fn admit(
-        &mut self,
-        now: Micros,
-        from: Address,
-        ask: Ask,
-        helpers: &[Address],
-        pacer: &Pacer,
-    ) -> Message {
+    pub fn admit(&mut self, now: Micros, from: Address, ask: Ask, helpers: &[Address]) -> Message {
         if let Some(client) = self.clients.iter_mut().find(|client| client.address == from) {
             if client.stream.take().is_some() {
                 (client.offers, client.offer_at) = (0, now);
@@ -234,9 +222,7 @@ impl Source {
         // Pages come as fast as the link allows, so another donor's link is better than half of this one.
         let busy = !near.is_empty() || abroad > 0 && self.base.is_none();
         let full = abroad >= MAX_FAR_CLIENTS && ask.resume.is_none();
-        let has_spare = ask.resume.is_some() && self.dawdles(now, pacer);
-        let most = if has_spare { MAX_DAWDLERS } else { MAX_CLIENTS };
-        if self.clients.len() >= most || full || (busy && !ask.insist) {
+        if self.clients.len() >= MAX_CLIENTS || full || (busy && !ask.insist) {
             let place = has_places.then(|| self.places.assign(from, &ask.region, &ask.helpers));
             // This node's neighbours are the likeliest to have a free link.
             far.sort_by_key(|client| client.far);
@@ -353,7 +339,7 @@ impl Source {
                 client.meter.as_ref().map_or(0, |it| client.heard_at.saturating_sub(it.began));
             self.awaits_until = self.awaits_until.max(now + awaited_for(spent));
             self.silent.insert(0, client);
-            self.silent.truncate(MAX_DAWDLERS);
+            self.silent.truncate(MAX_CLIENTS);
         }
         self.silent.retain(|_| now < self.awaits_until);
         if needed || self.is_busy() {
@@ -373,6 +359,11 @@ impl Source {
                 out.push_back(Output::SendProbe { to, image: self.id, route });
             }
         }
+    }
+
+    #[cfg(test)]
+    pub fn clients(&self) -> usize {
+        self.clients.len()
     }
 
     pub fn is_busy(&self) -> bool {

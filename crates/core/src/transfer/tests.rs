@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+mod crowds;
 mod joiners;
 mod links;
 mod sources;
@@ -80,6 +81,10 @@ struct Net {
     narrow: BTreeMap<usize, (u64, Micros)>,
     /// The same for the link that brings them chunks, from any region.
     inlets: BTreeMap<usize, (u64, Micros)>,
+    /// The first so many nodes share a machine, and the same for its link.
+    machine: (usize, u64, Micros),
+    /// How many of the donors an asker knows of.
+    known_donors: usize,
 }
 
 impl Net {
@@ -129,6 +134,8 @@ impl Net {
             sent: Vec::new(),
             narrow: BTreeMap::new(),
             inlets: BTreeMap::new(),
+            machine: (0, 0, 0),
+            known_donors: donors,
         };
         for node in donors..regions.len() {
             let delay = net.rng.u64(..=spread);
@@ -170,6 +177,11 @@ impl Net {
                 *free_at = self.now.max(*free_at) + bytes * SECOND / *rate;
                 delay += *free_at - self.now;
             }
+            let (sharers, rate, free_at) = &mut self.machine;
+            if is_bulk && from < *sharers && to >= *sharers {
+                *free_at = self.now.max(*free_at) + bytes * SECOND / *rate;
+                delay += *free_at - self.now;
+            }
             self.plan(delay, to, Happening::Message(from, message));
         }
     }
@@ -189,7 +201,7 @@ impl Net {
         let near = |node: &usize| *node != at && !self.is_far(at, *node);
         let known = if self.strangers { self.donors } else { self.nodes.len() };
         let neighbours = (0..known).filter(near).map(address).collect();
-        let mut donors: Vec<_> = (0..self.donors).collect();
+        let mut donors: Vec<_> = (0..self.known_donors).collect();
         donors.sort_by_key(|donor| (!near(donor), (donor + at) % self.donors));
         let site = Site {
             address: address(at),

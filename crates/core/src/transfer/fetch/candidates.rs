@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Candidate, Contact, Fetch, Partial, Stage};
+use super::{CALLED, Candidate, Contact, Fetch, Partial, Stage};
 use crate::ids::{Address, Micros};
 use crate::transfer::{ImageId, MAX_DETOURS, Manifest, Message, Output, Outputs, Presence};
 
@@ -87,11 +87,10 @@ impl Fetch {
         }
     }
 
-    /// Those who have the offered image come first. A node with nothing to keep may know only its
-    /// seeds, so it adds some of the offer's members, the nearest first.
+    /// Those who have the offered image come first. A node may know only its seeds, or only the first
+    /// peer that it heard from, so it adds some of the offer's members, the nearest first.
     ///
-    /// Other members are witnesses too, since the next search may find donors among them. But a
-    /// neighbour shows nothing of the link to other regions.
+    /// Other members are witnesses too, since the next search may find donors among them.
     pub(super) fn list_rivals(
         &mut self,
         source: Candidate,
@@ -108,8 +107,13 @@ impl Fetch {
         rng.shuffle(&mut members);
         let witnesses = members.iter().filter(|it| it.far || !source.far).take(MEMBERS);
         let witnesses = Vec::from_iter(witnesses.map(|it| it.address));
+        let near = members.iter().filter(|it| source.far && !it.far).take(MEMBERS);
+        self.bystanders = near.map(|it| it.address).collect();
         members.sort_by_key(|it| it.far);
-        members.truncate(if self.takes_any && !self.expelled { MEMBERS } else { 0 });
+        let known_donors = if self.takes_any { 0 } else { self.donors.len() };
+        let is_other = |it: &Candidate| ![source.address, self.site.address].contains(&it.address);
+        members.retain(is_other);
+        members.truncate(if self.expelled { 0 } else { MEMBERS.saturating_sub(known_donors) });
 
         let owner = offer.fleet_state.member(offer.owner).map(|it| known(it.member_info.address));
         let holders = self.referrers.iter().rev().copied().chain(owner);
@@ -119,6 +123,24 @@ impl Fetch {
         self.rivals = all.filter(|(it, _)| listed.insert(it.address)).collect();
         let witnesses = witnesses.into_iter().filter(|it| listed.insert(*it));
         self.witnesses = self.rivals.iter().map(|it| it.0.address).chain(witnesses).collect();
+        let near_rivals = self.rivals.iter().filter(|(it, holds)| source.far && !it.far && !holds);
+        self.bystanders.extend(near_rivals.map(|it| it.0.address));
+        let at = CALLED.min(self.witnesses.len());
+        self.witnesses
+            .splice(at..at, self.bystanders.iter().copied().filter(|it| listed.insert(*it)));
+    }
+
+    /// Whether it has turned to a member that no summary has shown to hold what this node lacks.
+    pub fn is_trying_stranger(&self) -> bool {
+        !self.takes_any && self.winner.is_some_and(|it| !self.donors.contains(&it))
+    }
+
+    /// Turns an offer down, and does not ask its sender again.
+    pub fn pass_over(&mut self, now: Micros, image: ImageId, out: &mut Outputs) {
+        if let Stage::Asking(Contact { to, .. }) = self.stage {
+            out.push_back(Output::Send(to.address, Message::Leave(image)));
+            self.ask_next(now);
+        }
     }
 
     /// Asks a rival that has won its trial. If that comes to nothing, the download goes on as it was.
@@ -174,12 +196,11 @@ impl Fetch {
 
     /// The offer is of no use. Its donor is asked once more, since it may make a fresh image.
     pub fn decline(&mut self, now: Micros, image: ImageId, out: &mut Outputs) {
-        if let Stage::Asking(Contact { to, .. }) = self.stage {
-            out.push_back(Output::Send(to.address, Message::Leave(image)));
-            if !to.relay {
-                self.candidates.push_front(Candidate { insist: true, ..to });
-            }
-            self.ask_next(now);
+        if let Stage::Asking(Contact { to, .. }) = self.stage
+            && !to.relay
+        {
+            self.candidates.push_front(Candidate { insist: true, ..to });
         }
+        self.pass_over(now, image, out);
     }
 }

@@ -17,6 +17,36 @@ impl Net {
         self.nodes[node].installed_at.is_some()
     }
 
+    /// Makes these nodes started members, for every node that holds the fleet's data.
+    fn with_members(mut self, members: &[usize]) -> Self {
+        for &node in members {
+            let member = MemberId(node as u64 + 2);
+            self.nodes[node].transfer.me = member;
+            self.admit(node);
+            let region = self.nodes[node].region.to_string();
+            for Node { held, .. } in self.nodes.iter_mut().filter(|it| !it.held.is_empty()) {
+                let known = held.member(member).unwrap().member_info.clone();
+                let member_info = MemberInfo { region: region.clone(), ..known };
+                let start = crate::control::Control::Start { member, member_info };
+                held.apply(&Author::new(OriginId(member.0)).control(held, 9, start).unwrap());
+            }
+        }
+        self
+    }
+
+    fn write_on(&mut self, nodes: &[usize], origin: u64) {
+        for &node in nodes {
+            let id = TxnId { origin: OriginId(origin), version: 1 };
+            let id = TxnId { version: self.nodes[node].held.version(id.origin) + 1, ..id };
+            self.nodes[node].held.apply(&crate::txn::Txn::of_rows(
+                id,
+                99 + id.version,
+                vec![],
+                vec![1].into(),
+            ));
+        }
+    }
+
     /// Joiners, which start at these seconds.
     pub(super) fn with_joiners(mut self, starts: &[u64]) -> Self {
         self.are_joining = true;
@@ -123,6 +153,45 @@ fn a_node_gives_up_its_only_donor_once_that_is_silent_and_another_member_is_not(
     net.nodes[0].dead = true;
     net.run_until(12 * SECOND);
     assert!(!matches!(net.nodes[1].transfer.progress(net.now), Some(Progress::Fetching { .. })));
+}
+
+/// The last of four nodes is behind the others, and has heard only from the first, which is far.
+fn one_known_donor(regions: [usize; 4]) -> Net {
+    let mut net = Net::new(&regions, 3, 0, 1).with_members(&[1, 2]);
+    net.nodes[3].held = net.nodes[0].held.clone();
+    net.write_on(&[0, 1, 2], 1);
+    net.known_donors = 1;
+    net
+}
+
+#[test]
+fn a_node_gives_up_a_silent_region_only_if_a_neighbour_could_give_an_image() {
+    for state in [State::Ready, State::CatchingUp] {
+        let mut net = one_known_donor([0, 0, 1, 1]);
+        net.nodes[2].transfer.set_state(state);
+        net.run_until(5 * SECOND);
+        (net.nodes[0].dead, net.nodes[1].dead) = (true, true);
+        net.run_until(12 * SECOND);
+        let progress = net.nodes[3].transfer.progress(net.now);
+        assert_eq!(matches!(progress, Some(Progress::Fetching { .. })), state != State::Ready);
+    }
+}
+
+#[test]
+fn a_node_that_knew_of_one_donor_leaves_it_for_a_quicker_member() {
+    let mut net = one_known_donor([0, 1, 2, 3]);
+    net.narrow.insert(0, (THIN, 0));
+    assert!(net.has_by(3, 30));
+}
+
+#[test]
+fn a_node_keeps_its_download_if_the_quicker_members_lack_part_of_it() {
+    let mut net = one_known_donor([0, 1, 1, 1]);
+    net.write_on(&[0], 1);
+    net.narrow.insert(0, (8 * THIN, 0));
+    net.finish();
+    assert_eq!(net.copies(|from, _| from != 0), 0.0);
+    assert!(net.copies(|_, to| to == 3) < 1.05);
 }
 
 #[test]

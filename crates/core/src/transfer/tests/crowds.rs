@@ -1,0 +1,38 @@
+//! Many joiners, and donors whose own link is the thin one.
+
+use super::*;
+
+#[test]
+fn a_crowd_adds_no_load_to_donors_that_share_a_full_link() {
+    for seed in 0..3 {
+        // Three donors and five joiners share a machine, and thirty other regions have two joiners each.
+        let regions = Vec::from_iter([0; 8].into_iter().chain((0..60).map(|it| 1 + it / 2)));
+        let mut net = Net::new(&regions, 3, 0, seed);
+        (net.are_joining, net.joiners_give, net.machine) = (true, true, (8, 2_000_000, 0));
+        net.agenda.clear();
+        // Half of the regions ask late, as those do whose chain has stalled.
+        for node in 3..regions.len() {
+            net.admit(node);
+            let delay = net.rng.u64(..if node < 38 { SECOND } else { 200 * SECOND });
+            net.plan(delay, node, Happening::Start);
+        }
+        let mut clients_at = |second| {
+            net.run_until(second * SECOND);
+            let sources = net.nodes[..8].iter().flat_map(|node| node.transfer.sources());
+            sources.map(Source::clients).sum::<usize>()
+        };
+        let clients = [30, 100, 200, 300, 400].map(&mut clients_at);
+        assert!(clients.iter().all(|it| *it <= clients[0]), "seed {seed}: {clients:?}");
+        assert_eq!(net.made, 3, "seed {seed}");
+        assert!(net.sampled < 8 << 20, "seed {seed}: {} bytes of samples", net.sampled);
+    }
+}
+
+#[test]
+fn a_node_that_a_crowd_asks_for_samples_gives_ever_fewer() {
+    let mut sampling = Sampling::default();
+    let mut allows = |second: usize| sampling.allows(second as u64 * SECOND, address(second), true);
+    let given = Vec::from_iter((0..300).filter(|second| allows(*second)));
+    assert!(given.len() <= 10 && given.starts_with(&[0, 1]), "{given:?}");
+    assert!(allows(400) && allows(401), "a calm ends the rests");
+}

@@ -5,7 +5,8 @@ mod costs;
 use meshrow_core::ids::{MILLI, Micros, SECOND};
 use meshrow_core::wire::{Envelope, Message, reach};
 use meshrow_sim::network::Host;
-use meshrow_sim::world::World;
+use meshrow_sim::world::Statement::{Pad, Upsert};
+use meshrow_sim::world::{Mode, World};
 
 use crate::sizes::{by_seat, crowd};
 use crate::stage::Outcome;
@@ -100,6 +101,24 @@ fn a_region_that_is_cut_off_counts_as_dead_in_time() -> Outcome {
 }
 
 #[test]
+fn a_region_whose_link_was_full_counts_as_dead_in_time() -> Outcome {
+    play(10, |world| {
+        let (away, writer) = (regions(world, EACH).remove(0), by_seat(world).0[0]);
+        world.network.share_link(away.iter().copied().collect(), 200_000, 100 * MILLI);
+        for _ in 0..6 * SECOND / STEP {
+            world.history.tokens.forget_issued();
+            world.write(writer, vec![Upsert(1, 1), Pad(40_000)], Mode::Local);
+            world.run(STEP)?;
+        }
+        let rest = all_but(world, &away);
+        assert_eq!(dissent(world, &rest, &away, true), None);
+        world.isolate(&away);
+        assert!(time_until(world, &rest, &away, false)? <= PROMISED);
+        Ok(())
+    })
+}
+
+#[test]
 fn most_of_a_fleet_that_is_cut_off_counts_as_dead_in_time() -> Outcome {
     assert_cut_shows_in_time(20, |world| regions(world, EACH)[..13].concat())
 }
@@ -171,6 +190,61 @@ fn a_head_and_a_voter_that_have_half_their_time_hold_up_no_verdict() -> Outcome 
             assert_eq!(dissent(world, &rest, &[&rest[..], &starved].concat(), true), None);
         }
         assert_eq!(dissent(world, &rest, &[victim], false), None);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_gatherer_that_runs_in_bursts_keeps_no_dead_neighbour_alive() -> Outcome {
+    play(10, |world| {
+        let home = regions(world, EACH).remove(0);
+        let (gatherer, victim) = (home[0], home[2]);
+        let rest = all_but(world, &[gatherer, victim]);
+        for burst in 0..12 {
+            if burst == 3 {
+                world.kill(victim);
+            }
+            world.pause(gatherer);
+            assert_stay_alive(world, &rest, &rest, 600 * MILLI)?;
+            world.resume(gatherer);
+            assert_stay_alive(world, &rest, &rest, 400 * MILLI)?;
+        }
+        assert_eq!(dissent(world, &rest, &[victim], false), None);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_gatherer_that_resumes_revives_no_neighbour_that_died_meanwhile() -> Outcome {
+    play(10, |world| {
+        for home in regions(world, EACH).into_iter().take(3) {
+            let (gatherer, victim) = (home[0], home[2]);
+            let readers = by_seat(world).0;
+            world.pause(gatherer);
+            world.kill(victim);
+            assert!(time_until(world, &readers, &[victim], false)? <= PROMISED);
+            world.resume(gatherer);
+            for _ in 0..5 * SECOND / STEP {
+                world.run(STEP)?;
+                assert_eq!(dissent(world, &readers, &[victim], false), None);
+            }
+            world.run(170 * MILLI)?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_member_that_restarts_quickly_stays_alive() -> Outcome {
+    play(10, |world| {
+        for (index, host) in by_seat(world).1.into_iter().step_by(3).take(6).enumerate() {
+            let rest = all_but(world, &[host]);
+            world.stop(&[(host, 0)], |_, _| {})?;
+            assert_stay_alive(world, &rest, &[host], (5 + index as u64) * STEP)?;
+            world.boot(host);
+            assert_stay_alive(world, &rest, &[host], 5 * SECOND)?;
+            assert!(world.answers(host));
+        }
         Ok(())
     })
 }

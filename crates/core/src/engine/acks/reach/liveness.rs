@@ -370,7 +370,9 @@ impl Liveness {
             let had_verdict = self.has_rumours || self.has_judged_all;
             let is_alive = (had_verdict && was_running.contains(&id)).then_some(true);
             let takes_word = waiting.contains(&id) && !may_be_janitor;
-            let due = if takes_word && is_alive.is_some() { now + RESTART } else { now };
+            let is_unnamed = known.get(&id).is_some_and(|it| it.step == Step::Unnamed);
+            let may_restart = takes_word && (is_alive.is_some() || is_unnamed);
+            let due = if may_restart { now + RESTART } else { now };
             let mut suspect =
                 known.remove(&id).unwrap_or(Suspect { is_alive, step: Step::Due(due) });
             let denials = node.overlay.denials(member.member_info.address);

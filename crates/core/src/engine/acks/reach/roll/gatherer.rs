@@ -13,6 +13,8 @@ use crate::wire::roll::Message;
 const LOYALTY: Micros = 2500 * MILLI;
 /// After so long between two ticks, answers may be waiting to be read.
 const STALL: Micros = SECOND;
+/// How long after a call the answer counts. A gatherer that has stalled for longer knows of nobody.
+const PRESENCE: Micros = 2 * SECOND;
 
 #[derive(Debug, Default)]
 pub struct Gatherer {
@@ -35,7 +37,7 @@ struct Voter {
 
 #[derive(Debug, Default)]
 struct Member {
-    is_present: bool,
+    present_until: Micros,
     /// The first call since its last answer.
     called: Option<Micros>,
 }
@@ -60,8 +62,9 @@ impl Gatherer {
     }
 
     pub fn on_here(&mut self, now: Micros, from: MemberId, holds: u64) {
-        if let Some(member) = self.members.get_mut(&from) {
-            *member = Member { is_present: true, called: None };
+        if let (Some(member), Some(called_at)) = (self.members.get_mut(&from), self.called_at) {
+            // The answer may have waited to be read, so its age is counted from the call.
+            *member = Member { present_until: called_at + PRESENCE, called: None };
             self.speaker.on_answer(now, from, holds);
         }
     }
@@ -74,7 +77,9 @@ impl Gatherer {
         }
         let has_stalled = now >= std::mem::replace(&mut self.ticked_at, now) + STALL;
         for member in self.members.values_mut().filter(|_| !has_stalled) {
-            member.is_present &= member.called.is_none_or(|at| now < at + PATIENCE);
+            if member.called.is_some_and(|at| now >= at + PATIENCE) {
+                member.present_until = 0;
+            }
         }
         self.report(node, now, out);
         self.call_group(node, now, words, out);
@@ -112,7 +117,7 @@ impl Gatherer {
 
     /// Tells each voter who is present, unless it knows.
     fn report(&mut self, node: &Node, now: Micros, out: &mut Outbox) {
-        let others = self.members.iter().filter(|it| it.1.is_present).map(|it| *it.0);
+        let others = self.members.iter().filter(|it| now < it.1.present_until).map(|it| *it.0);
         let present = Vec::from_iter(others.chain([node.member]));
         let has_thin_link = node.overlay.has_thin_link(now);
         for (id, voter) in self.voters.iter_mut().filter(|it| it.1.told != present) {

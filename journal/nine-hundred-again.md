@@ -64,7 +64,7 @@ The rest of a machine's time was idle or spent waiting for its disk, which we di
 
 ## Forming the fleet
 
-After 300 s, only the five joiners on the seeds' own machine were ready. About fifty chains of nodes fetched from that machine at once, and shared the 20 MB a second that it could send. Each seed had made four or five snapshots. We killed the nodes that were furthest behind and started them again, twice, and all were ready after about twelve minutes.
+After 300 s, only the five joiners on the seeds' own machine were ready. About fifty chains of nodes fetched from that machine at once, and shared the 20 MB a second that it could send. Each seed had made four or five snapshots. We killed the nodes that were furthest behind and started them again, twice, and all were ready after about twelve minutes. [One cause is since fixed](bugs/crowd_adds_load_to_slow_donors.md). But the link was jammed within 5 s, before that cause could act, and this is not explained.
 
 ## What stands in the way
 

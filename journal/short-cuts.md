@@ -35,7 +35,7 @@ Its traces showed why a replay was no better:
 
 ## A refill
 
-A node that sees long gaps of many silent origins asks one peer for all of them. The first answer says how much is left, so the forecast can weigh a replay at the writer's speed. [The manual](../docs/internals/catch-up.md#after-a-short-cut) has the rules.
+A node that sees long gaps of many silent origins asks one peer for all of them. The first answer says how much is left, so the forecast can weigh a replay at the writer's speed.
 
 These are simulated, at 6,000 row changes a second and 8 µs a row, on one seed. We tuned on these cases. Each row includes those above it. Times are those of the median node and the last, in seconds.
 

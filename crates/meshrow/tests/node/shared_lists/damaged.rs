@@ -76,3 +76,32 @@ fn a_sound_copy_stays_listed_if_its_node_no_longer_logs_the_damaged_ones_replay(
     assert!(outcome.to_string().contains("a damaged copy of it has been replayed"), "{outcome}");
     assert_eq!(author.rows(ALL), json!([]));
 }
+
+#[test]
+fn known_issue_a_replay_that_left_a_row_out_drops_it_from_another_damaged_copy() {
+    let fleet = TestFleet::up(5, 1);
+    let (mate, author) = (fleet.n(2), fleet.n(3));
+    author.migrate("CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT CHECK (a NOT LIKE 's%'))").ok();
+    fleet.converge();
+    fleet.partition("n2,n3").unwrap();
+    for row in ["1, 'first-row'", "2, 'right-row'", "3, 'third-row'"] {
+        let token = author.write(&format!("INSERT INTO t VALUES ({row})")).token();
+        mate.rows_after(&token, "SELECT 1");
+    }
+    for (name, value) in [("n2", b"right-row"), ("n3", b"third-row")] {
+        let dir = fleet.node(name).unwrap().dir;
+        fleet.stop(name).unwrap();
+        fs::remove_file(dir.join("log/0000000000000000.log")).unwrap();
+        flip_in(&dir.join("data.db"), value, 0, 1);
+    }
+    retire(&fleet, &["n2", "n3"]);
+    fleet.heal().and_then(|_| fleet.start("n2,n3")).unwrap();
+    await_stranded(&fleet, 2, 3);
+    await_stranded(&fleet, 3, 3);
+    fleet.converge();
+    assert_eq!(force(&mate)["skipped"], 1);
+    fleet.converge();
+    assert_eq!(force(&author)["transactions"], 0);
+    assert_eq!(author.status()["stranded"], 0);
+    assert_eq!(author.rows("SELECT a FROM t WHERE id = 2"), json!([]));
+}

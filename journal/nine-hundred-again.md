@@ -15,7 +15,7 @@ One machine cannot say, since the brief's load takes about 350 cores. The smalle
 | All 900 boot: half, 90% and the last are ready, s | 15, never, never | 15, 16, **59**; again 14, 14, **60** | All in 30, and fresh |
 | The median node has sent by then, MB | 164 in 190 s | 3.6 | 2 |
 | A region counts as dead; a third does, on the median node, s | 15 to 20; 20 to 25 | 8; 9 to 11 | 10 |
-| Healthy nodes' p99 lag through restarts, a cut and heals, against calm | 4.7 to 42 times | 0.6 to 1.6 times, but calm was 715 ms | 1.25 |
+| Healthy nodes' p99 lag through restarts, a cut and heals, against calm | 4.7 to 42 times | 0.6 to 2.4 times, but calm was 715 ms | 1.25 |
 | Calm excess at p99, against the probe's | 2.9 times | **10 times** | 2 |
 | A region returns after 35 s: the median node, the last, s | 13, 17 | **15.5, 20** | 4 |
 | Healthy nodes that then merge a snapshot | 51 | 0 | 0 |

@@ -41,7 +41,14 @@ fn a_retired_nodes_write_that_arrives_after_the_reports_casts_nobody_out() {
 fn summaries_from_before_a_start_do_not_show_that_a_node_has_caught_up() {
     play(3, |world| {
         world.prune(0)?;
-        let frames = record(world, |world| world.run(3 * SECOND))?;
+        // Only the answers to a starting node vouch for it, so the record has an earlier boot too.
+        let frames = record(world, |world| {
+            world.run(3 * SECOND)?;
+            world.crash(2);
+            world.boot(2);
+            world.run(3 * SECOND)
+        })?;
+        assert!(world.answers(2));
         world.crash(2);
         world.commit(0, Upsert(1, 7))?;
         world.run(SECOND)?;

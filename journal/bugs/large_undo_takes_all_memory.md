@@ -8,4 +8,4 @@
 
 **Fix.** Each is now a sorted array of 20 bytes a row, where the maps took up to 57. The undo asks the budget before it allocates, for the sum of all that it has.
 
-**Test.** `an_undo_that_outgrows_the_memory_for_large_work_is_refused_before_it_takes_that` in `crates/meshrow/tests/node/history/keeping.rs`.
+**Test.** `an_undo_that_outgrows_the_memory_for_large_work_is_refused_before_it_takes_that` in `crates/meshrow/tests/node/history/keeping.rs`. The undo of those rows alone now fits unless the node holds about 25 MB besides, and so the test failed once. It therefore writes half of them again, which the undo must also remember.

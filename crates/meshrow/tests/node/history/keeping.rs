@@ -88,11 +88,14 @@ fn an_undo_gets_its_turn_between_bulk_writes() {
 fn an_undo_that_outgrows_the_memory_for_large_work_is_refused_before_it_takes_that() {
     let fleet = TestFleet::up_with(1, 1, &["--memory-mb=256"]);
     let (node, stop) = (fleet.n(0), AtomicBool::new(false));
-    for lot in 0..4 {
+    let fill = |lot| {
         let fill = format!("{} INSERT INTO items SELECT 4 * i + {lot}, 0 FROM n", numbers(475_000));
         node.write_with("timeout=300", &fill).ok();
-    }
+    };
+    (0..4).for_each(fill);
     let token = stamp(node.write_with("timeout=300", "DELETE FROM items"));
+    // The deleted rows alone fit if the node holds little else. Each that is written again takes more.
+    (0..2).for_each(fill);
     std::thread::scope(|scope| {
         let _stopper = StopOnDrop(&stop);
         scope.spawn(|| {

@@ -30,6 +30,8 @@ impl Wander {
     /// Takes the delay of a datagram that left at this time.
     pub fn add(&mut self, delay: Duration, at: Instant) {
         let Some((before, last)) = self.last.replace((at, delay)).filter(|it| it.0 < at) else {
+            // A step that took no time has no slope, and ends any fall.
+            self.peak = None;
             return;
         };
         self.swings.retain(|(ended, _)| at < *ended + SWINGS.1);
@@ -49,5 +51,21 @@ impl Wander {
     pub fn depth(&self) -> Duration {
         let deepest = self.swings.iter().map(|it| it.1 * 3 / 2).max();
         deepest.filter(|_| self.swings.len() >= SWINGS.0).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn datagrams_that_left_together_may_have_any_delays() {
+        let (mut at, mut rng) = (Instant::now(), fastrand::Rng::with_seed(meshrow_seeds::seed(0)));
+        let mut wander = Wander { is_paced: true, ..Wander::default() };
+        for _ in 0..10_000 {
+            at += Duration::from_millis(20 * rng.u64(..2));
+            wander.add(Duration::from_millis(rng.u64(..=300)), at);
+            assert!(wander.depth() <= Duration::from_millis(450));
+        }
     }
 }

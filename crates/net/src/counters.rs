@@ -98,7 +98,7 @@ impl Count {
         Held(self)
     }
 
-    fn get(&self) -> u64 {
+    pub fn get(&self) -> u64 {
         self.0.load(Relaxed)
     }
 }

@@ -7,7 +7,8 @@
 //! stops, and listens. Whatever delay is left then is excused too.
 //!
 //! On a lossy path TCP may stall by chance, and a new connection is hard to make. So when one is stuck,
-//! datagrams measure the loss, and it gets more time if there is some and yet they get through.
+//! datagrams measure the loss, and it gets more time if there is some and yet they get through. But a
+//! full link makes all of its connections stuck, and each datagram draws an answer. So those go slowly.
 
 use std::{
     sync::{
@@ -24,6 +25,7 @@ use tokio::{
 
 use crate::{
     Address, Shared,
+    counters::Count,
     datagram::Sounding,
     kernel::Connection,
     outbound,
@@ -42,6 +44,10 @@ const STARVED: (f64, u32) = (8.0, 4);
 const LISTENING: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3));
 /// A connection is stuck after this fraction of the time that would end it.
 const STUCK: u32 = 6;
+/// Its path is then sounded this often in that time, which is enough to find a loss that could stall it.
+const STUCK_SOUNDINGS: u32 = 20;
+/// Beyond this many connections of one kind, they share as many soundings.
+const MOST_SOUNDING: f64 = 50.0;
 /// On a lossy path it gets this many times that time.
 const LOSSY_PATIENCE: u32 = 5;
 
@@ -62,6 +68,18 @@ impl Valve {
     }
 }
 
+/// How many of a node's connections wait to sound their paths again.
+#[derive(Default)]
+pub(crate) struct Sounders {
+    paced: Count,
+    stuck: Count,
+}
+
+async fn take_turn(sounders: &Count, pause: Duration) {
+    let _waiting = sounders.hold();
+    sleep(pause.mul_f64((sounders.get() as f64 / MOST_SOUNDING).max(1.0))).await;
+}
+
 /// Watches one connection while it has bytes on their way.
 pub(crate) struct Overseer<'a> {
     pub shared: &'a Arc<Shared>,
@@ -77,15 +95,15 @@ impl Overseer<'_> {
         let (stall, mut is_lenient) = (self.shared.timeouts.stall, false);
         loop {
             self.valve.wake.notified().await;
-            let (mut carried, mut moved_at) = (None, Instant::now());
+            let (mut carried, mut moved_at) = (self.progress().0, Instant::now());
             match &mut governor {
-                Some(governor) => self.resume(governor),
+                Some(governor) => self.resume(governor, carried),
                 // Most bytes have long arrived by then, and it takes only this one look to see that.
                 None => sleep(stall / STUCK).await,
             }
             while let (bytes, true) = self.progress() {
                 let now = Instant::now();
-                if carried.replace(bytes).is_some_and(|last| last != bytes) {
+                if std::mem::replace(&mut carried, bytes) != bytes {
                     moved_at = now;
                 }
                 let is_watched = governor.is_some() || now >= moved_at + stall / STUCK;
@@ -103,16 +121,21 @@ impl Overseer<'_> {
                     let patience = stall * if is_lossy { LOSSY_PATIENCE } else { 1 };
                     self.socket.set_patience(patience);
                 }
-                sleep(if is_watched { TICK } else { stall / STUCK }).await;
+                let Sounders { paced, stuck } = &self.shared.sounders;
+                match governor {
+                    Some(_) => take_turn(paced, TICK).await,
+                    None if is_watched => take_turn(stuck, stall / STUCK_SOUNDINGS).await,
+                    None => sleep(stall / STUCK).await,
+                }
             }
         }
     }
 
-    fn resume(&self, governor: &mut Governor) {
+    fn resume(&self, governor: &mut Governor, bytes: u64) {
         if !self.shared.datagrams.has_session(self.to) {
             outbound::open_live(self.shared, self.to);
         }
-        governor.resume(self.progress().0, Instant::now());
+        governor.resume(bytes, Instant::now());
         self.set_limit(governor);
     }
 
@@ -316,6 +339,24 @@ mod tests {
             }
         }
         (used, longest)
+    }
+
+    #[tokio::test]
+    async fn a_thousand_connections_sound_no_more_often_than_fifty() {
+        let (sounders, turns) = (Arc::new(Count::default()), Arc::new(Count::default()));
+        let began = Instant::now();
+        for (sounders, turns) in vec![(sounders, turns.clone()); 1000] {
+            tokio::spawn(async move {
+                loop {
+                    take_turn(&sounders, TICK).await;
+                    turns.add(1);
+                }
+            });
+        }
+        sleep(50 * TICK).await;
+        // The first to begin do not know of the rest.
+        let most = MOST_SOUNDING * began.elapsed().div_duration_f64(TICK) + 1000.0;
+        assert!(turns.get() as f64 <= most, "{} of {most}", turns.get());
     }
 
     const FLOW: (Duration, u32) = (Duration::from_millis(150), 0);

@@ -172,6 +172,7 @@ struct Shared {
     stream_ids: RandomState,
     names: Names,
     narrow: NarrowPaths,
+    sounders: governor::Sounders,
     refusal: Mutex<Option<(Address, String)>>,
     /// The latest word of a peer's judge, until it is taken.
     verdict: Mutex<Option<(Address, Refusal)>>,
@@ -267,6 +268,7 @@ impl Transport {
             stream_ids: RandomState::new(),
             names: Names::default(),
             narrow,
+            sounders: governor::Sounders::default(),
             refusal: Mutex::default(),
             verdict: Mutex::default(),
         });

@@ -185,6 +185,32 @@ async fn a_long_cut_times_out_refuses_new_connections_and_heals() {
     assert_eq!(b.next_number().await, 2);
 }
 
+/// A full link makes all of its connections stuck, and would then have to carry those too.
+#[tokio::test]
+async fn stuck_connections_send_few_datagrams() {
+    const PEERS: usize = 20;
+    let network = Network::new("").await;
+    let (mut a, mut peers) = (network.peer("a", "iad").await, Vec::new());
+    for number in 0..PEERS {
+        peers.push(network.peer(&format!("b{number}"), "syd").await);
+    }
+    a.transport.keep_open(&Vec::from_iter(peers.iter().map(|peer| peer.addr)));
+    eventually(|| {
+        for peer in peers.iter_mut().chain([&mut a]) {
+            while peer.events.try_recv().is_some() {}
+        }
+        a.transport.counters().udp_peers == PEERS as u64
+    })
+    .await;
+
+    network.set(CUT_A).await;
+    let (began, before) = (Instant::now(), a.transport.counters().datagrams_out);
+    peers.iter().for_each(|peer| a.send(peer, Lane::Live, numbered(1, 8)));
+    while !matches!(a.next().await, Event::Unreachable(_)) {}
+    let each = (a.transport.counters().datagrams_out - before) as f64 / PEERS as f64;
+    assert!(each <= 10.0 * began.elapsed().as_secs_f64() + 2.0, "{each} on each path");
+}
+
 #[tokio::test]
 async fn a_one_way_cut_leaves_the_other_way_open_and_a_bad_edit_changes_nothing() {
     let network = Network::new("cuts = [{from = ['iad'], one_way = true}]").await;

@@ -301,8 +301,7 @@ impl Sending {
     }
 
     fn plan_chase(&mut self, now: Instant) {
-        let round_trip = self.window.round_trip() + self.gauge.queue(now).unwrap_or_default();
-        self.chase_at = Some(now + round_trip + REPORT_GAP);
+        self.chase_at = Some(now + self.window.report_time() + REPORT_GAP);
     }
 
     /// Returns its number. A repeat says how many numbers `back` it first went.

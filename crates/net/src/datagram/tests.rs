@@ -261,6 +261,19 @@ fn spare_copies_give_way_while_another_flow_keeps_a_queue_and_small_writes_do_no
 }
 
 #[test]
+fn reports_that_wait_in_a_queue_draw_no_repeats_and_no_probes() {
+    let queue = |millis: u32| -> Link { Box::new(move |_, _| Some(millis * MILLI)) };
+    for (out, back) in [(0, 180), (180, 0), (20, 160)] {
+        let outcome = run_one(writes(3.0, 100), 20 * MILLI, queue(out), queue(back));
+        let Outcome { offered, datagrams, .. } = outcome;
+        assert!(
+            datagrams < offered * 6 / 5,
+            "{out} and {back} ms: {datagrams} for {offered} frames"
+        );
+    }
+}
+
+#[test]
 fn a_route_that_becomes_longer_is_no_full_link() {
     for (detour, rate) in [(150, 100.0), (250, 100.0), (250, 300.0), (600, 40.0)] {
         let longer = |percent| -> Link {

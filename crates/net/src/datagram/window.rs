@@ -68,6 +68,8 @@ pub(super) struct Window {
     probe_gap: Duration,
     /// Its times count from `began`.
     pub baseline: Baseline,
+    /// What queues added to the last round trip, both ways together.
+    queued: Duration,
     pub wander: Wander,
     began: Instant,
     /// The datagrams that had been sent at the last report, and those that had not been lost.
@@ -96,6 +98,7 @@ impl Window {
             has_sent_long: false,
             probe_gap: Duration::ZERO,
             baseline: Baseline::with_life(BASE_LIFE.as_micros() as u64),
+            queued: Duration::ZERO,
             wander: Wander::default(),
             began: now,
             reported: (0, 0),
@@ -117,6 +120,11 @@ impl Window {
     /// That of an empty path.
     pub fn round_trip(&self) -> Duration {
         Duration::from_micros(self.baseline.get().unwrap_or_default())
+    }
+
+    /// How long a report takes now. Whatever went again sooner would only add to a queue.
+    pub fn report_time(&self) -> Duration {
+        self.round_trip() + self.queued
     }
 
     /// Whether a frame should go by TCP as well. The path may be bad for every packet, and then
@@ -239,8 +247,8 @@ impl Window {
         self.is_overdue = false;
         let since = |then| now.saturating_duration_since(then).as_micros() as u64;
         // The receiver's figure leaves out the way back, but a jump of either clock could mislead it.
-        let both_ways = Duration::from_micros(self.baseline.add(since(self.began), since(sent_at)));
-        let queue = report.queue.min(both_ways);
+        self.queued = Duration::from_micros(self.baseline.add(since(self.began), since(sent_at)));
+        let queue = report.queue.min(self.queued);
         self.wander.add(queue, sent_at);
         let last = std::mem::replace(&mut self.reported, (report.number + 1, received));
         let sent = self.reported.0 - last.0;
@@ -250,7 +258,7 @@ impl Window {
     }
 
     fn patience(&self) -> Duration {
-        self.round_trip().mul_f32(1.5) + SLACK
+        self.report_time().mul_f32(1.5) + SLACK
     }
 }
 

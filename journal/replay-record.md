@@ -26,7 +26,7 @@ A keyed write's retry succeeds as soon as its node holds the replay. That replac
 
 **No span is named twice.** A replay leaves out what the record has already. Otherwise a stranded replay would overlap earlier, honest ones, and pass for a repeat.
 
-**What was read from a damaged file names only a hash of its list.** A part may be missing, so it must not stand for another node's sound copy, or confirm a retry. The hash still keeps a crash from repeating it.
+**What was read from a damaged file names only a hash of the effects that it wrote.** A part may be missing, so it must not stand for another node's sound copy, or confirm a retry. The hash still keeps a crash from repeating it.
 
 **Two discards at once both reported the write.** The second found it discarded, and counted it all the same. Two of the first twelve seeds of the random test showed that. A discard now counts only what it gave up itself.
 

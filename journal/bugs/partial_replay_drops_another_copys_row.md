@@ -1,11 +1,17 @@
-# A replay that left a row out drops it from another damaged copy
+# A replay that left a row out dropped it from another damaged copy
 
 **Found by** an independent test, run by a model, of [the fix that replays a damaged list without its refused rows](one_flipped_value_blocks_every_salvaged_write.md).
 
-**How it shows.** Two retired nodes hold the same unsent writes. Both lose their logs, and each has a flipped value in another row. A forced replay on the first leaves out the row that a check refuses. The second has that row right, but its replay writes nothing and empties its list.
+**How it showed.** Two retired nodes held the same unsent writes. Both lost their logs, and each had a flipped value in another row. A forced replay on the first left out the row that a check refused. The second had that row right, but its replay wrote nothing and emptied its list.
 
-**Cause,** by reading: the replay names the mark of the whole list, though it has left rows out. Another damaged copy has the same mark, and so counts as replayed.
+**Cause.** The replay named its list by the stamps alone, and before it knew what it would leave out. Another damaged copy had the same name, and so counted as replayed.
 
-**This is open.** No fix has been tried. The mark also keeps a crash from doubling the replay, so it cannot simply go. The fix that caused this stays, since without it one damaged copy held back all of its writes.
+**Fix.** A replay is named once its rows are known. A damaged list's name is a hash of the very effects that were taken, so it still keeps a crash from doubling the replay. A write that is left out in part never counts as replayed, and one that is left out whole is not named at all.
 
-**Test.** `known_issue_a_replay_that_left_a_row_out_drops_it_from_another_damaged_copy`.
+**A trap.** With only that, the second copy would write its own flipped value over the first one's right value. Nothing says which of two damaged copies is right. So the second adds what the first lacked, and a row on which they differ stays in its list.
+
+**The same mistake elsewhere.** The last replay of a list named every origin up to its last settled write. That took in damaged writes which an earlier replay had settled, so a sound copy of those was dropped.
+
+**What remains.** A replay by 0.6.0 still names only the stamps. And a node of 0.6.0 no longer takes a newer node's replay of a damaged list for its own, so `--force` there writes its copy again.
+
+**Tests.** `a_second_damaged_copy_adds_what_the_first_left_out_and_keeps_listed_what_differs` and `the_replay_of_rows_that_were_left_out_does_not_stand_for_a_sound_copy_of_the_rest`.

@@ -14,4 +14,6 @@
 
 **What remains.** 0.6.0 neither makes nor reads those names. So the bug stays if a node of 0.6.0 runs either replay.
 
-**Tests.** Both in `shared_lists::damaged`.
+**Why a short log means a refusal.** Take a row that the sound copy inserts, and that the table lacks. Either the damaged copy had lost that row, or a client has deleted it since. Once the tombstone is pruned and the log is cut, both histories leave the same tables and fleet state. The first needs the insert, and the second forbids it. Only a record of every row that the first replay wrote could tell them apart, and the fleet would have to keep that for good. The write stays listed, so nothing is lost.
+
+**Tests.** `a_sound_copy_mends_a_damaged_one_and_keeps_what_was_written_between_them`, and for the refusal `known_issue_a_sound_copy_stays_listed_if_its_node_no_longer_logs_the_damaged_ones_replay`.

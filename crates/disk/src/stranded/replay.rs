@@ -135,7 +135,7 @@ impl Replay {
         let (refused, mut at) = (db.take_refused_effect(), 0);
         for_each_row(db.catalog(), &self.rows, |row, _| {
             if refused == Some(at) {
-                self.refusals.lock().insert(row, why.into());
+                self.refusals.lock().insert(row, format!("{REFUSED}: {why}"));
             }
             at += 1;
             Ok(())
@@ -175,7 +175,8 @@ impl Stranded<'_> {
     /// Writes each again, oldest first. The fleet state keeps a crash from making any count
     /// twice. Without `force`, one that might undo what the fleet has done stays in the list.
     /// So does, even with it, one that does not fit the fleet's tables, and any that builds on that.
-    /// Of what was read from a damaged file, only the rows that a table refuses stay.
+    /// Of what was read from a damaged file, only the rows that a table refuses stay, and those that
+    /// another damaged copy has given other values.
     pub fn replay(
         self,
         force: bool,
@@ -211,13 +212,13 @@ impl Stranded<'_> {
             if rivals.is_some() || mending.is_some() {
                 let Glance { log, end, fleet_state, .. } = self.shared.ask(Look)?;
                 rivals.iter().try_for_each(|it| it.lock().read(&log, end, &fleet_state))?;
-                mending.iter().try_for_each(|it| it.lock().read(&log, end, &fleet_state))?;
+                if let Some(mut mending) = mending.as_ref().map(|it| it.lock()) {
+                    mending.read(&log, end, &fleet_state)?;
+                    refusals.lock().extend(mending.disputes());
+                }
             }
             let submit = |unit: &[HlcTimestamp], turn| {
-                let (spans, carried) = self.names_of(unit, are_joined, given_up).map_err(plain)?;
                 let mut replay = Replay {
-                    spans,
-                    carried,
                     is_joined: are_joined,
                     rivals: rivals.clone(),
                     mending: mending.clone(),
@@ -234,6 +235,8 @@ impl Stranded<'_> {
                 if are_joined {
                     remains::note(&self.conn, &left).map_err(plain)?;
                 }
+                (replay.spans, replay.carried) =
+                    self.names_of(unit, are_joined, (given_up, &fleet_state)).map_err(plain)?;
                 let (len, is_partial) = (replay.rows.len(), replay.is_partial);
                 Ok::<_, ApiError>((len, (is_partial, left), self.submit(replay)?))
             };
@@ -273,14 +276,14 @@ impl Stranded<'_> {
             }
             if units.peek().is_none() && outcome.skipped == 0 {
                 if !are_joined {
-                    self.note(record::spans_of_all(&self.conn, &all).map_err(plain)?)?;
+                    let fleet = self.shared.committed.lock().fleet_state.clone();
+                    self.note(record::spans_of_all(&self.conn, &all, &fleet).map_err(plain)?)?;
                 }
                 record::forget_unlogged(&self.conn).map_err(plain)?;
             }
             for Left { written, reason, .. } in remains {
                 let why = format!(
-                    "the fleet's table refuses one of its rows: {reason}. Only such rows are still \
-                     listed, and the rest has been replayed"
+                    "{reason}. Only such rows are still listed, and the rest has been replayed"
                 );
                 note_skipped(&mut outcome, &[written], &why);
             }
@@ -297,16 +300,16 @@ impl Stranded<'_> {
         Ok(outcome)
     }
 
-    /// What a unit's replay names, and what the unit has carried.
+    /// What a unit's replay names, and what the unit has carried. What it leaves out must be noted first.
     fn names_of(
         &self,
         unit: &[HlcTimestamp],
         is_joined: bool,
-        given_up: u64,
+        (given_up, fleet): (u64, &FleetState),
     ) -> rusqlite::Result<(Vec<Span>, Vec<Span>)> {
         let (own, carried) = match is_joined {
             true => {
-                let all = record::spans_of_all(&self.conn, unit)?;
+                let all = record::spans_of_all(&self.conn, unit, fleet)?;
                 let damaged = record::spans_of_damaged(&self.conn, unit)?;
                 (
                     [vec![record::mark_of(&self.conn, unit)?], all, damaged].concat(),
@@ -328,7 +331,7 @@ impl Stranded<'_> {
     /// The listed transactions that any node has replayed.
     pub(super) fn already_replayed(&self) -> Result<Vec<HlcTimestamp>, Error> {
         let (all, fleet) = (self.stamps()?, self.shared.committed.lock().fleet_state.clone());
-        if fleet.is_any_replayed(record::mark_of(&self.conn, &all).map_err(plain)?) {
+        if record::is_list_replayed(&self.conn, &all, &fleet).map_err(plain)? {
             return Ok(all);
         }
         let mut replayed = Vec::new();
@@ -414,10 +417,10 @@ impl Stranded<'_> {
         let own = self.replayed().map_err(plain)?.into_iter().chain(all.iter().copied());
         let mut mending = Mending::new(catalog.clone(), own.collect());
         for &stamp in seconds {
+            let is_sound = record::is_sound(&self.conn, stamp).map_err(plain)?;
             self.each_effect(stamp, bases, |_, source, effect| {
                 let fitted = fitter.fit(source, &effect).ok().and_then(|it| it.effect);
-                let row = fitted.and_then(|it| row_in(catalog, &it));
-                row.inspect(|row| mending.watch(stamp, *row));
+                fitted.inspect(|it| mending.watch((stamp, is_sound), it));
                 Ok(())
             })?;
         }
@@ -526,9 +529,7 @@ impl Stranded<'_> {
                                 replay.left.push(Left { written: stamp, rowid, reason });
                             }
                             // A sound transaction stays whole.
-                            (Some(why), _) => {
-                                replay.misfit.get_or_insert(format!("{REFUSED}: {why}"));
-                            }
+                            (Some(why), _) => _ = replay.misfit.get_or_insert(why),
                         }
                     }
                     Err(why) => _ = replay.misfit.get_or_insert(why),
@@ -541,7 +542,7 @@ impl Stranded<'_> {
         }
         replay.rows = spool.finish()?;
         if let Some(left) = replay.left.first().filter(|_| replay.rows.is_empty()) {
-            replay.misfit.get_or_insert(format!("{REFUSED}: {}", left.reason));
+            replay.misfit.get_or_insert(left.reason.clone());
         }
         Ok(replay)
     }

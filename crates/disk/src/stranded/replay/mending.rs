@@ -1,7 +1,8 @@
 //! A forced replay of writes of which a damaged copy has been replayed already.
 //!
 //! It mends that copy's values and adds what that lacked. But the writes have had their turn, so
-//! it leaves alone whatever has been written since.
+//! it leaves alone whatever has been written since. A copy that is damaged too mends nothing: where
+//! the two differ, either may be right, so its row stays listed.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros};
-use meshrow_core::rows::{ColumnId, Effect, EffectWriter, Op};
+use meshrow_core::rows::{ColumnId, Effect, EffectWriter, Op, Value};
 use meshrow_core::txn::Txn;
 use meshrow_log::{Position, Reader};
 use meshrow_schema::Catalog;
@@ -18,10 +19,11 @@ use meshrow_store::Database;
 use super::record::as_damaged;
 use crate::Error;
 use crate::coverage::Coverage;
-use crate::stranded::rivals::{for_each_row, logged};
+use crate::stranded::rivals::{for_each_row, logged, row_in};
 
 const UNKNOWN: &str = "a damaged copy of it has been replayed, and this node no longer knows what \
     has been written since; compare its rows by hand, then discard it";
+const DISPUTED: &str = "another damaged copy of it has been replayed, and a row differs there";
 
 /// What has become of the rows of such writes.
 #[derive(Default)]
@@ -51,6 +53,33 @@ struct Row {
     replaced: HlcTimestamp,
     /// The latest update of each column there.
     assigned: HashMap<ColumnId, HlcTimestamp>,
+    /// What this node's copies make of it, if any of those is damaged too.
+    doubted: Option<Image>,
+    /// What the damaged copies that were replayed made of it. Only a doubted row needs that.
+    replayed: Image,
+}
+
+/// What some effects leave of a row, as far as they say.
+#[derive(Default)]
+struct Image {
+    exists: Option<bool>,
+    cells: HashMap<ColumnId, Value>,
+}
+
+impl Image {
+    fn add(&mut self, effect: &Effect) {
+        if effect.op != Op::Update {
+            *self = Self { exists: Some(effect.op == Op::Insert), cells: HashMap::new() };
+        }
+        self.cells.extend(effect.cells.iter().cloned());
+    }
+
+    fn contradicts(&self, other: &Self) -> bool {
+        let differs = |(id, own): (_, &Value)| {
+            other.cells.get(id).is_some_and(|it| it.as_ref().identity() != own.as_ref().identity())
+        };
+        self.exists.zip(other.exists).is_some_and(|(a, b)| a != b) || self.cells.iter().any(differs)
+    }
 }
 
 impl Mending {
@@ -58,10 +87,23 @@ impl Mending {
         Self { catalog, own, ..Self::default() }
     }
 
-    /// Notes a row of a write whose damaged copy was replayed. Call it for all before the log is read.
-    pub fn watch(&mut self, written: HlcTimestamp, row: u64) {
+    /// Notes an effect of a write whose damaged copy was replayed. Call it for all, oldest first, before the
+    /// log is read.
+    pub fn watch(&mut self, (written, is_sound): (HlcTimestamp, bool), effect: &Effect) {
+        let Some(row) = row_in(&self.catalog, effect) else { return };
         self.firsts.insert(written, None);
-        self.rows.entry(row).or_default().writes.push(written);
+        let row = self.rows.entry(row).or_default();
+        row.writes.push(written);
+        if !is_sound || row.doubted.is_some() {
+            row.doubted.get_or_insert_default().add(effect);
+        }
+    }
+
+    /// The rows for which two damaged copies have different values, each with the reason to leave it out.
+    pub fn disputes(&self) -> impl Iterator<Item = (u64, String)> {
+        let is_disputed =
+            |row: &Row| row.doubted.as_ref().is_some_and(|it| it.contradicts(&row.replayed));
+        self.rows.iter().filter(move |it| is_disputed(it.1)).map(|it| (*it.0, DISPUTED.into()))
     }
 
     /// Reads on, through all that `fleet` holds. The log ended at `end` with that fleet state.
@@ -69,11 +111,11 @@ impl Mending {
         for txn in logged(log, self.read_to, end, fleet) {
             self.note_replays(&txn);
             let (stamp, effects) = self.coverage.note(&txn);
-            if self.replays.contains(&stamp) {
-                continue;
-            }
+            let is_replay = self.replays.contains(&stamp);
             for_each_row(&self.catalog, effects, |row, effect| {
                 match self.rows.get_mut(&row) {
+                    Some(row) if is_replay && row.doubted.is_some() => row.replayed.add(effect),
+                    Some(_) if is_replay => {}
                     Some(row) if effect.op == Op::Update => {
                         for column in effect.columns() {
                             let latest = row.assigned.entry(column).or_default();

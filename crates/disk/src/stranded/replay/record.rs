@@ -9,18 +9,22 @@ use meshrow_core::control::Span;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, OriginId};
 use rusqlite::{Connection, Params, Row};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
-use super::remains;
 use crate::stranded::{columns, stamp_of};
 
 /// The most writes that one replay names singly, since the fleet keeps each span for good.
 const MAX_SINGLE_SPANS: usize = 8192;
-/// What was read from a damaged file does not stand for another node's sound copy.
+/// What was read from a damaged file does not stand for another node's sound copy. Nor does a write
+/// of which the replay leaves out a row.
 const IS_SOUND: &str = "
-    SELECT EXISTS (SELECT 1 FROM whole WHERE time = ?1 AND origin = ?2) OR NOT EXISTS (
+    SELECT NOT EXISTS (SELECT 1 FROM refused WHERE time = ?1 AND origin = ?2)
+    AND (EXISTS (SELECT 1 FROM whole WHERE time = ?1 AND origin = ?2) OR NOT EXISTS (
         SELECT 1 FROM basis_of JOIN basis_texts ON checksum = basis
-        WHERE time = ?1 AND origin = ?2 AND json_valid(text) AND text ->> 'is_unproven')";
+        WHERE time = ?1 AND origin = ?2 AND json_valid(text) AND text ->> 'is_unproven'))";
+/// The effects of a write that its replay does not leave out.
+const TAKEN: &str = "SELECT effect FROM effects WHERE time = ? AND origin = ?
+    AND rowid NOT IN (SELECT effect FROM refused) ORDER BY rowid";
 
 fn spans(conn: &Connection, sql: &str, params: impl Params) -> rusqlite::Result<Vec<Span>> {
     let read = |row: &Row| {
@@ -89,22 +93,48 @@ pub fn span_of(conn: &Connection, write: HlcTimestamp, given_up: Micros) -> rusq
     Ok(Span { first: before.map_or(write.time, |it| it + 1), ..Span::of(write) })
 }
 
-/// Names a list that is whole only together, as it is. No origin has that id. A sound list has
-/// another name than one of the same writes from a damaged file.
+/// Names a list that is whole only together. No origin has that id. The stamps say what sound writes
+/// have written. Any other list is named by the very effects that its replay takes.
 pub fn mark_of(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Result<Span> {
-    let mut damaged = 0;
+    let mut hash = hash_of_stamps(list, 0);
+    if !damaged_of(conn, list)?.is_empty() {
+        for &write in list {
+            let mut select = conn.prepare_cached(TAKEN)?;
+            for effect in select.query_map(columns(write), |row| row.get::<_, Vec<u8>>(0))? {
+                hash.update(&effect?);
+            }
+            hash.update(&write.time.to_le_bytes());
+        }
+    }
+    Ok(mark(&hash))
+}
+
+/// Whether the fleet has a replay of just this list. 0.6.0 named a damaged one by its stamps alone.
+pub fn is_list_replayed(
+    conn: &Connection,
+    list: &[HlcTimestamp],
+    fleet: &FleetState,
+) -> rusqlite::Result<bool> {
+    let released = mark(&hash_of_stamps(list, damaged_of(conn, list)?.len() as u64));
+    Ok(fleet.is_any_replayed(released) || fleet.is_any_replayed(mark_of(conn, list)?))
+}
+
+fn hash_of_stamps(list: &[HlcTimestamp], seed: u64) -> Xxh3 {
+    let mut hash = Xxh3::with_seed(seed);
+    list.iter().flat_map(|it| [it.origin.0, it.time]).for_each(|it| hash.update(&it.to_le_bytes()));
+    hash
+}
+
+fn mark(hash: &Xxh3) -> Span {
+    Span { origin: OriginId(hash.digest()), first: 1, last: 1 }
+}
+
+fn damaged_of(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Result<Vec<HlcTimestamp>> {
+    let mut damaged = Vec::new();
     for &write in list {
-        damaged += u64::from(!is_sound(conn, write)?);
+        damaged.extend((!is_sound(conn, write)?).then_some(write));
     }
-    if damaged > 0 {
-        damaged += remains::round(conn)? << 32;
-    }
-    let words = list.iter().flat_map(|it| [it.origin.0, it.time]).flat_map(u64::to_le_bytes);
-    Ok(Span {
-        origin: OriginId(xxh3_64_with_seed(&Vec::from_iter(words), damaged)),
-        first: 1,
-        last: 1,
-    })
+    Ok(damaged)
 }
 
 /// The name under which the fleet records that a damaged copy of a write has been replayed.
@@ -114,11 +144,12 @@ pub fn as_damaged(write: HlcTimestamp) -> HlcTimestamp {
 }
 
 /// Names the writes in this `list` that were read from a damaged file, so that the replay of another copy
-/// can tell when they took effect.
+/// can tell when they took effect. One that is left out altogether takes none.
 pub fn spans_of_damaged(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Result<Vec<Span>> {
     let mut names = Vec::new();
-    for &write in list {
-        names.extend((!is_sound(conn, write)?).then(|| as_damaged(write)));
+    for write in damaged_of(conn, list)? {
+        let is_taken = conn.prepare_cached(TAKEN)?.exists(columns(write))?;
+        names.extend(is_taken.then(|| as_damaged(write)));
     }
     Ok(match list.len() <= MAX_SINGLE_SPANS {
         true => names.into_iter().map(Span::of).collect(),
@@ -126,13 +157,17 @@ pub fn spans_of_damaged(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::R
     })
 }
 
-fn is_sound(conn: &Connection, write: HlcTimestamp) -> rusqlite::Result<bool> {
+pub fn is_sound(conn: &Connection, write: HlcTimestamp) -> rusqlite::Result<bool> {
     conn.prepare_cached(IS_SOUND)?.query_row(columns(write), |row| row.get(0))
 }
 
 /// What has been replayed once all of this `list` has. That includes writes which were never listed,
 /// since they changed no row or later ones overwrote them.
-pub fn spans_of_all(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Result<Vec<Span>> {
+pub fn spans_of_all(
+    conn: &Connection,
+    list: &[HlcTimestamp],
+    fleet: &FleetState,
+) -> rusqlite::Result<Vec<Span>> {
     let first = given_up(conn)? + 1;
     let sql = "SELECT max(time), origin FROM (
         SELECT time, origin FROM effects UNION ALL SELECT time, origin FROM settled
@@ -141,6 +176,14 @@ pub fn spans_of_all(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Resul
     for end in conn.prepare(sql)?.query_map([], stamp_of)? {
         let end = end?;
         ends.extend((end.time >= first).then_some((end.origin, Span { first, ..Span::of(end) })));
+    }
+    // A damaged copy that an earlier replay took stands for no more than it did then.
+    let sql = "SELECT time, origin FROM settled WHERE time >= ?";
+    for write in conn.prepare(sql)?.query_map([first.cast_signed()], stamp_of)? {
+        let write = write?;
+        if fleet.is_replayed(as_damaged(write)) && !fleet.is_replayed(write) {
+            ends.remove(&write.origin);
+        }
     }
     let mut singles = Vec::new();
     for &write in list {

@@ -1,5 +1,5 @@
-//! The changes from a damaged file that the fleet's tables refuse. They stay in the list, while
-//! the rest is replayed.
+//! The changes from a damaged file that the fleet's tables refuse, or that another damaged copy
+//! contradicts. They stay in the list, while the rest is replayed.
 
 use std::collections::HashMap;
 
@@ -9,12 +9,12 @@ use rusqlite::Connection;
 use crate::stranded::columns;
 
 /// `refused` has the rows of `effects` that the latest replay left out. It is written before that is
-/// submitted, so that no crash drops them with the rest. `rounds` has a row for each write that has left some.
+/// submitted, so that no crash drops them with the rest.
 pub const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS refused (time INTEGER, origin INTEGER, effect INTEGER PRIMARY KEY);
-    CREATE TABLE IF NOT EXISTS rounds (round INTEGER PRIMARY KEY)";
+    CREATE INDEX IF NOT EXISTS refused_by_stamp ON refused (time, origin)";
 
-/// Why each row was refused, by a hash of its key in today's schema.
+/// Why each row is left out, by a hash of its key in today's schema.
 pub type Refusals = HashMap<u64, String>;
 
 /// One effect that a replay leaves out.
@@ -42,13 +42,5 @@ pub fn forget(conn: &Connection, write: HlcTimestamp, was_replayed: bool) -> rus
                AND NOT (? AND rowid IN (SELECT effect FROM refused))";
     conn.prepare_cached(sql)?.execute((time, origin, was_replayed))?;
     let sql = "DELETE FROM refused WHERE time = ? AND origin = ?";
-    if conn.prepare_cached(sql)?.execute((time, origin))? > 0 && was_replayed {
-        conn.execute_batch("INSERT INTO rounds DEFAULT VALUES")?;
-    }
-    Ok(())
-}
-
-/// It tells what is left from the list that was replayed, which may have had the same stamps.
-pub fn round(conn: &Connection) -> rusqlite::Result<u64> {
-    conn.query_row("SELECT count(*) FROM rounds", [], |row| row.get(0).map(i64::cast_unsigned))
+    conn.prepare_cached(sql)?.execute((time, origin)).map(drop)
 }

@@ -2,6 +2,7 @@
 
 mod cells;
 mod changes;
+mod displaced;
 mod integrity;
 mod objects;
 mod records;
@@ -27,6 +28,7 @@ use meshrow_store::Rescued;
 use tokio::runtime::Builder;
 
 use self::cells::Writer;
+use self::displaced::Displaced;
 use self::records::Filling;
 use self::sender::Sender;
 use self::source::{Batch, Source, State, Table};
@@ -67,16 +69,28 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // One thread reads the file, while another encodes and sends its rows.
     args.target.run_on(Builder::new_multi_thread().worker_threads(1), async |client| {
         let live = live_schema(&client).await?;
-        let source = open(&args, &live, &input.path, &scratch.path().join("rescued.db"));
-        let mut source = source.with_context(|| format!("cannot read {}", args.file.display()))?;
+        let copy = scratch.path().join("rescued.db");
+        let unreadable = || format!("cannot read {}", args.file.display());
+        let stage = || Displaced::stage(&input.path, &live, &copy).with_context(unreadable);
+        let displaced = displaced::is_named_so(&args.file).then(stage).transpose()?;
+        let source = match displaced {
+            Some(_) => Source::open(&copy, &args.tables, State::JustMade),
+            None => open(&args, &live, &input.path, &copy),
+        };
+        let mut source = source.with_context(unreadable)?;
         source.fit_to(&live);
         check_empty(&client, &source, &live, args.replace).await?;
-        let present = rows_with_unique_values(&client, &source, &live).await?;
+        let mut present = rows_with_unique_values(&client, &source, &live).await?;
+        displaced.iter().try_for_each(|it| it.take_out_of(&mut present, &live))?;
         let changes = check_values(&source, &live, &present, args.convert).context("nothing was imported")?;
         if args.replace && !args.convert {
             twins::check(&client, &source, &live).await.context("nothing was imported")?;
         }
         let indexes = objects::create_missing(&client, &source, &live, args.replace).await?;
+        if let Some(displaced) = &displaced {
+            let advice = "stopped among the deletes; mend the cause, and run it again";
+            displaced.make_room(&client, &source, &live).await.context(advice)?;
+        }
         let complete = live_schema(&client).await?;
         changes.iter().for_each(|change| remark(format!("Converting {change}")));
         let total = source.tables.iter().map(|table| table.rows).sum();

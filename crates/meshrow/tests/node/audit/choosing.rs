@@ -34,37 +34,77 @@ fn a_wrong_choice_can_be_taken_back() {
 }
 
 #[test]
-fn known_issue_that_displaced_rows_which_are_large_many_or_swapped_cannot_be_written_back() {
+fn displaced_rows_that_are_large_many_or_swapped_are_written_back_by_an_import() {
     let (fleet, linearizable) = (TestFleet::up(3, 1), "WITH (consistency = 'linearizable')");
     let node = fleet.n(0);
     node.migrate(&format!(
         "CREATE TABLE large (id INTEGER PRIMARY KEY, v BLOB, n INT);
          CREATE TABLE many (id INTEGER PRIMARY KEY, v BLOB, n INT) {linearizable};
-         CREATE TABLE swapped (id INTEGER PRIMARY KEY, ip TEXT UNIQUE) {linearizable}"
+         CREATE TABLE swapped (id INTEGER PRIMARY KEY, ip TEXT UNIQUE, n INT) {linearizable};
+         CREATE TABLE \"odd; one\" (k TEXT COLLATE NOCASE, j BLOB, v, w AS (v), PRIMARY KEY (j, k))"
     ))
     .ok();
     node.write("INSERT INTO large VALUES (1, randomblob(5000000), 0)").ok();
     for id in 0..4 {
         node.write(&format!("INSERT INTO many VALUES ({id}, randomblob(400000), 0)")).ok();
     }
-    node.write("INSERT INTO swapped VALUES (1, 'a'), (2, 'b')").ok();
+    node.write("INSERT INTO swapped VALUES (1, 'a', 0), (2, 'b', 0), (3, 'c', 0), (4, 'd', 0)")
+        .ok();
+    node.write(r#"INSERT INTO "odd; one" VALUES ('a;', x'00', '1'), ('b', x'', 0.1)"#).ok();
     fleet.converge();
-    let wrong = "UPDATE large SET n = 1; UPDATE many SET n = 1;
-        DELETE FROM swapped; INSERT INTO swapped VALUES (1, 'b'), (2, 'a')";
-    damage(&fleet, &[2], wrong);
-    let files = ["large", "many", "swapped"].map(|table| {
+    // Only n2 has the rows that are wanted in the end.
+    let wanted = r#"UPDATE large SET n = 1; UPDATE many SET n = 1; DELETE FROM many WHERE id = 0;
+        DELETE FROM swapped; INSERT INTO swapped VALUES (1, 'b', 0), (2, 'a', 0), (3, 'c', 1), (5, 'd', 0);
+        DELETE FROM "odd; one" WHERE k = 'b'; UPDATE "odd; one" SET v = CAST(x'ff000a' AS TEXT)"#;
+    damage(&fleet, &[2], wanted);
+    for (table, columns, rows) in [
+        ("large", "id, length(v), n", json!([[1, 5_000_000, 1]])),
+        ("many", "count(*), sum(length(v)), sum(n)", json!([[3, 1_200_000, 3]])),
+        ("swapped", "*", json!([[1, "b", 0], [2, "a", 0], [3, "c", 1], [5, "d", 0]])),
+        ("odd; one", "k, hex(j), hex(w), typeof(v)", json!([["a;", "00", "FF000A", "text"]])),
+    ] {
         let said = String::from_utf8(run(&node, &["choose", "n0", table]).stdout).unwrap();
         let file = said.split_whitespace().find(|it| it.ends_with(".sql")).expect(&said);
+        let select = format!("SELECT {columns} FROM \"{table}\" ORDER BY 1");
+        assert!(!run(&node, &["import", file]).status.success());
+        assert_ne!(node.rows(&select), rows);
+        for _ in 0..2 {
+            let output = run(&node, &["import", file, "--replace"]);
+            assert!(
+                output.status.success(),
+                "{table}: {}",
+                String::from_utf8_lossy(&output.stderr)
+            );
+            assert_eq!(node.rows(&select), rows);
+        }
         // Two choices in one second would share a file.
-        let own = fleet.dir().join(table);
-        std::fs::rename(file, &own).unwrap();
-        own
-    });
-    for (file, words) in files.iter().zip(["8 MiB", "1 MiB", "UNIQUE"]) {
-        let output = run(&node, &["exec", "--file", file.to_str().unwrap()]);
-        let said = String::from_utf8(output.stderr).unwrap();
-        assert!(!output.status.success() && said.contains(words), "{file:?}: {said}");
+        std::fs::remove_file(file).unwrap();
     }
+}
+
+#[test]
+fn an_import_of_displaced_rows_deletes_nothing_if_another_row_has_claimed_one_of_their_values() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, file) = (fleet.n(0), fleet.dir().join("displaced-1.sql"));
+    node.migrate(
+        "CREATE TABLE t (id INT PRIMARY KEY, ip UNIQUE) WITH (consistency = 'linearizable')",
+    )
+    .ok();
+    node.write("INSERT INTO t VALUES (1, 'wrong'), (2, 'wrong too'), (3, 'claimed')").ok();
+    let before = node.rows("SELECT * FROM t ORDER BY id");
+    let only_delete = "DELETE FROM t WHERE id = 2;\r\n";
+    let insert = "DELETE FROM t WHERE id = 1; INSERT INTO t (id, ip) VALUES (1, 'claimed');";
+    for (text, words) in [(insert, "UNIQUE"), ("DROP TABLE t", "line 2"), (&insert[..60], "line 2")]
+    {
+        std::fs::write(&file, [only_delete, text].concat()).unwrap();
+        let output = run(&node, &["import", file.to_str().unwrap(), "--replace"]);
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && said.contains(words), "{said}");
+        assert_eq!(node.rows("SELECT * FROM t ORDER BY id"), before);
+    }
+    std::fs::write(&file, only_delete).unwrap();
+    assert!(run(&node, &["import", file.to_str().unwrap(), "--replace"]).status.success());
+    assert_eq!(node.rows("SELECT id FROM t ORDER BY id"), json!([[1], [3]]));
 }
 
 /// A consumer may have read the wrong rows on one node, and follow the feed on any other.

@@ -1,0 +1,178 @@
+//! Reads the file in which `meshrow choose` has kept rows. For each key it has a `DELETE`, and then an
+//! `INSERT` unless that key had no row.
+//!
+//! The rows are imported like any others, so they need not fit in one transaction. Only the deletes that
+//! such an import does not make up for are sent, and those go first.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use meshrow_client::{Client, Statement};
+use meshrow_node::decode_text;
+use meshrow_schema::lexer::{self, Token, all_of, starts_with, tokenize};
+use meshrow_schema::{Catalog, Table, quote};
+use meshrow_values::{as_sqlite, from_sqlite};
+use rusqlite::{Connection, params_from_iter};
+
+use super::script;
+use super::sender::Sender;
+use super::source::{Source, list};
+use super::trial::{self, Present};
+
+/// The deletes, by table.
+pub struct Displaced(BTreeMap<String, Vec<Delete>>);
+
+struct Delete {
+    sql: String,
+    /// An insert follows it.
+    had_row: bool,
+}
+
+pub fn is_named_so(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name.starts_with("displaced-") && name.ends_with(".sql")
+}
+
+impl Displaced {
+    /// Puts the rows into a private SQLite file.
+    pub fn stage(path: &Path, live: &Catalog, database: &Path) -> Result<Self> {
+        let (bytes, conn) = (std::fs::read(path)?, script::open(database)?);
+        let text = decode_text(bytes)?;
+        let tokens = tokenize(&text);
+        let mut statements = lexer::statements(&tokens).peekable();
+        let (mut deletes, mut created) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        let text_of = |tokens: &[Token]| &text[tokens[0].offset..tokens[tokens.len() - 1].end()];
+        conn.execute_batch("BEGIN")?;
+        while let Some(delete) = statements.next() {
+            let line = || format!("line {}", 1 + text[..delete[0].offset].matches('\n').count());
+            let insert = statements.next_if(|it| starts_with(it, &["INSERT", "INTO"]));
+            let table = table_of(delete, live).with_context(line)?;
+            let own = Delete { sql: text_of(delete).to_owned(), had_row: insert.is_some() };
+            deletes.entry(table.name.clone()).or_default().push(own);
+            if let Some(insert) = insert.filter(|_| created.insert(&table.name)) {
+                create(&conn, table, &columns_of(insert)).with_context(line)?;
+            }
+            for statement in [delete].into_iter().chain(insert) {
+                if created.contains(&table.name) {
+                    conn.execute_batch(text_of(statement)).map_err(briefly).with_context(line)?;
+                }
+            }
+        }
+        let empty = deletes.keys().filter(|it| !created.contains(it));
+        for table in empty.filter_map(|it| live.table(it)) {
+            create(&conn, table, &trial::stored_columns(table))?;
+        }
+        conn.execute_batch("COMMIT")?;
+        Ok(Self(deletes))
+    }
+
+    /// Leaves only the fleet's rows that will stay, whose unique values the file's must not have.
+    pub fn take_out_of(
+        &self,
+        present: &mut HashMap<String, Present>,
+        live: &Catalog,
+    ) -> Result<()> {
+        for (name, rows) in present {
+            let Some((table, deletes)) = live.table(name).zip(self.0.get(name)) else { continue };
+            let (conn, columns) = (script::open("".as_ref())?, trial::stored_columns(table));
+            create(&conn, table, &columns)?;
+            let marks = vec!["?"; columns.len()].join(", ");
+            let mut insert =
+                conn.prepare(&format!("INSERT INTO {} VALUES ({marks})", quote(name)))?;
+            let mut rowids = Vec::new();
+            for (row, _) in rows.iter() {
+                rowids.push(
+                    insert.insert(params_from_iter(row.iter().map(|it| as_sqlite(it.as_ref()))))?,
+                );
+            }
+            deletes.iter().try_for_each(|it| conn.execute_batch(&it.sql).map_err(briefly))?;
+            let mut select = conn.prepare(&format!("SELECT _rowid_ FROM {}", quote(name)))?;
+            let kept: BTreeSet<i64> =
+                select.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+            let mut rowids = rowids.into_iter();
+            rows.retain(|_| rowids.next().is_some_and(|it| kept.contains(&it)));
+        }
+        Ok(())
+    }
+
+    /// Deletes the rows that should not be there, and those whose unique values another may need.
+    pub async fn make_room(&self, client: &Client, source: &Source, live: &Catalog) -> Result<()> {
+        for table in &source.tables {
+            let Some(target) = live.table(&table.name) else { continue };
+            let mut sender = Sender::new(client, target.is_linearizable());
+            for delete in self.0.get(&table.name).into_iter().flatten().filter(|it| !it.had_row) {
+                sender.send(Statement::new(&delete.sql, Vec::new()), 1).await?;
+            }
+            let unique = Vec::from_iter(
+                table.columns.iter().filter(|it| is_in_unique_index(live, target, it)).cloned(),
+            );
+            if !unique.is_empty() {
+                let each = |names: &[String], test: &str| {
+                    all_of(&Vec::from_iter(names.iter().map(|it| format!("{} {test}", quote(it)))))
+                };
+                let (name, key) = (quote(&table.name), each(&table.key, "= ?"));
+                let is_right = each(&unique, "IS ? COLLATE BINARY");
+                let delete = format!("DELETE FROM {name} WHERE {key} AND NOT ({is_right})");
+                let columns = [&table.key[..], &unique].concat();
+                let mut select =
+                    source.conn.prepare(&format!("SELECT {} FROM {name}", list(&columns)))?;
+                let mut rows = select.query([])?;
+                while let Some(row) = rows.next()? {
+                    let values = (0..columns.len()).map(|at| from_sqlite(row.get_ref_unwrap(at)));
+                    sender.send(Statement::new(&delete, Vec::from_iter(values)), 1).await?;
+                }
+            }
+            sender.finish().await?;
+        }
+        Ok(())
+    }
+}
+
+/// The table of a statement that deletes by its key.
+fn table_of<'c>(delete: &[Token], live: &'c Catalog) -> Result<&'c Table> {
+    match delete {
+        [_, _, name, filter, ..]
+            if starts_with(delete, &["DELETE", "FROM"]) && filter.is("WHERE") =>
+        {
+            let name = name.unquoted();
+            live.table(&name).with_context(|| format!("the fleet has no table {name}"))
+        }
+        _ => bail!("it is not as `meshrow choose` writes it"),
+    }
+}
+
+fn columns_of(insert: &[Token]) -> Vec<String> {
+    let names = insert.iter().skip(3).take_while(|it| !it.is(")"));
+    names.filter(|it| it.is_name()).map(Token::unquoted).collect()
+}
+
+/// It has no types, so that it keeps each value as it is.
+fn create(conn: &Connection, table: &Table, columns: &[String]) -> Result<()> {
+    let key = list(&Vec::from_iter(table.key_columns().map(|it| it.name.clone())));
+    let define = |name: &String| {
+        let part =
+            table.column(name).and_then(|own| table.key.iter().find(|it| it.column == own.id));
+        format!("{} COLLATE {}", quote(name), part.map_or("BINARY", |it| &it.collation))
+    };
+    let (name, columns) =
+        (quote(&table.name), Vec::from_iter(columns.iter().map(define)).join(", "));
+    let sql = format!("CREATE TABLE {name} ({columns}, PRIMARY KEY ({key}))");
+    conn.execute_batch(&sql).map_err(briefly)
+}
+
+/// A generated column may depend on any other.
+fn is_in_unique_index(live: &Catalog, table: &Table, column: &str) -> bool {
+    let indexes = trial::unique_indexes(live, &table.name);
+    let mut named =
+        indexes.into_iter().flat_map(tokenize).filter_map(|it| table.column(&it.unquoted()));
+    named.any(|it| it.generated.is_some() || it.name.eq_ignore_ascii_case(column))
+}
+
+/// Without the statement, which may be megabytes long.
+fn briefly(error: rusqlite::Error) -> anyhow::Error {
+    match error {
+        rusqlite::Error::SqlInputError { msg, .. } => anyhow::anyhow!("{msg:.300}"),
+        other => other.into(),
+    }
+}

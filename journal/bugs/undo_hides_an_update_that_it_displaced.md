@@ -8,6 +8,6 @@
 
 **Fix.** After an undo that deletes rows, its node asks every member again. It lists such rows, says how to restore them, and names members that do not answer.
 
-**What remains.** Only the first reply has that list. A client that lost it and asks again gets none, since `look_back` runs only after a commit that deletes rows. No test shows that.
+**A lost reply.** At first only the first reply had that list. A repeat meets every member anyway, and reads all the writes to the rows. So it now lists each missing row that was updated after the undo, and names the members that it could not ask. Nothing is stored for that.
 
 **Test.** `an_update_beside_the_undo_of_an_insert_is_kept_or_listed_at_whichever_moment_it_is_made` in `crates/history/tests/undo/staged.rs`.

@@ -70,7 +70,7 @@ fn report(undo: &Undo, args: &Args) -> anyhow::Result<()> {
         (Some(earlier), Some(token)) => {
             format!("{earlier} was forced; it has now run again as {token}: {changes}")
         }
-        (Some(earlier), None) if undo.tables.is_empty() && undo.left_rows == 0 => {
+        (Some(earlier), None) if undo.tables.is_empty() && (undo.left_rows == 0 || args.yes) => {
             format!("nothing to do: {earlier} has undone it already")
         }
         (None, Some(token)) => format!("undone by {token}: {changes}"),

@@ -78,6 +78,41 @@ impl Plan {
         host: &impl Host,
         (skip, has_gaps): (u64, bool),
     ) -> Result<(Self, Round), ApiError> {
+        let mut plan = Self::blank(undoing, host, (skip, has_gaps))?;
+        let round = plan.round(undoing, host, 0..plan.verdicts.len())?;
+        Ok((plan, round))
+    }
+
+    /// It changes nothing, and lists the updates that came too late for an earlier `undo`. This blocks.
+    pub fn after(
+        undo: HlcTimestamp,
+        undoing: &mut Undoing,
+        host: &impl Host,
+        skip: u64,
+    ) -> Result<Self, ApiError> {
+        let mut plan = Self::blank(undoing, host, (skip, false))?;
+        let mut updated = Vec::from_iter(undoing.updated_after(undo));
+        updated.sort_by_cached_key(|it| plan.find(undoing, &it.0));
+        for lot in updated.chunks(ROWS_PER_READ) {
+            host.with_rows(&mut |rows| {
+                for (row, by) in lot {
+                    if let Some((_, table, key)) = plan.locate(undoing, row)
+                        && rows.read(table, &key)?.is_none()
+                    {
+                        plan.list_late(undoing, row, *by);
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        Ok(plan)
+    }
+
+    fn blank(
+        undoing: &mut Undoing,
+        host: &impl Host,
+        (skip, has_gaps): (u64, bool),
+    ) -> Result<Self, ApiError> {
         let count = undoing.places.firsts().count();
         undoing.memory.take(count * size_of::<Verdict>())?;
         let unplanned =
@@ -86,10 +121,7 @@ impl Plan {
         verdicts.extend(undoing.places.firsts().map(unplanned));
         verdicts.sort_unstable_by_key(|it| it.place);
         let (dir, (bytes, listed, listed_bytes, hindered)) = (host.scratch(), Default::default());
-        let mut plan =
-            Self { dir, has_gaps, verdicts, bytes, skip, listed, listed_bytes, hindered };
-        let round = plan.round(undoing, host, 0..count)?;
-        Ok((plan, round))
+        Ok(Self { dir, has_gaps, verdicts, bytes, skip, listed, listed_bytes, hindered })
     }
 
     /// Plans again the rows that have been written since they were planned. This blocks.
@@ -156,14 +188,26 @@ impl Plan {
 
     /// Lists a row that it has deleted, and that was updated `by` a node which had yet to hear of that.
     pub fn list_late(&mut self, undoing: &Undoing, row: &RowId, by: HlcTimestamp) {
-        let Some(at) = self.find(undoing, row) else { return };
-        let mut reader = EffectReader::new(&undoing.effects[self.verdicts[at].place as usize..]);
-        if let Ok(Some(Effect { table, key, .. })) = reader.read()
-            && let Some(table) = undoing.catalog.table_by_id(*table)
-        {
-            let aim = Aim::as_it_is(&None, Some(by));
-            self.list(at, (table, key), &aim, Some(Hindrance::LateUpdate));
+        if let Some((at, table, key)) = self.locate(undoing, row) {
+            self.list(
+                at,
+                (table, &key),
+                &Aim::as_it_is(&None, Some(by)),
+                Some(Hindrance::LateUpdate),
+            );
         }
+    }
+
+    /// A row's verdict, table and key.
+    fn locate<'u>(
+        &self,
+        undoing: &'u Undoing,
+        row: &RowId,
+    ) -> Option<(usize, &'u Table, Vec<Value>)> {
+        let at = self.find(undoing, row)?;
+        let mut reader = EffectReader::new(&undoing.effects[self.verdicts[at].place as usize..]);
+        let Effect { table, key, .. } = reader.read().ok()??;
+        Some((at, undoing.catalog.table_by_id(*table)?, key.clone()))
     }
 
     /// Names the rows that have this hindrance, if there are any.

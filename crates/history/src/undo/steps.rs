@@ -7,6 +7,7 @@
 //! 3. It [reserves](meshrow_core::reservation) a stamp, and gets every write that is older.
 //! 4. It plans the last few rows again, and commits under that stamp, even if no row changes.
 //! 5. If it has deleted rows, it takes step 1 again, and lists the updates that came too late for them.
+//!    So does a repeat that has nothing to write.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -188,7 +189,14 @@ async fn attempt(
     if let Some((stamp, Undo { is_exact: true, .. })) = earlier
         && !search.unknown.between(stamp.time, Micros::MAX).has_any_of(&request.origins)
     {
-        return Ok(Outcome { absent: Vec::new(), ..outcome });
+        // The client may not have got the first reply.
+        let plan = Plan::after(stamp, &mut undoing, host, request.skip)?;
+        let silent = std::mem::take(&mut outcome.absent);
+        let has_gaps = !search.unknown.between(stamp.time, Micros::MAX).is_empty();
+        let unheard = unheard(host, &silent, has_gaps).filter(|_| undoing.may_delete());
+        outcome.notes.extend(late_updates(&plan, stamp).into_iter().chain(unheard));
+        (outcome.tables, outcome.left_rows, outcome.left) = plan.summary(&undoing.catalog);
+        return Ok(outcome);
     }
     let mut object = |what: String, remedy: &str| {
         request
@@ -337,17 +345,24 @@ async fn look_back(
     for (row, update) in late {
         update.into_iter().for_each(|by| plan.list_late(undoing, &row, by));
     }
-    let lost = plan.hindered_by(Hindrance::LateUpdate).map(|rows| {
+    late_updates(plan, undo).into_iter().chain(unheard(host, &silent, read.is_err())).collect()
+}
+
+fn late_updates(plan: &Plan, undo: HlcTimestamp) -> Option<String> {
+    plan.hindered_by(Hindrance::LateUpdate).map(|rows| {
         format!(
             "deleted, and updated by a node that had yet to hear of that: {rows}. To keep those \
              updates, undo {undo}, and then run this undo again"
         )
-    });
-    let unknown = (read.is_err() || !silent.is_empty()).then(|| {
-        let who = if read.is_err() { "other nodes".into() } else { host.name(&silent) };
+    })
+}
+
+/// Says whose late updates may be missing from the list.
+fn unheard(host: &impl Host, silent: &[Absent], has_gaps: bool) -> Option<String> {
+    (has_gaps || !silent.is_empty()).then(|| {
+        let who = if has_gaps { "other nodes".into() } else { host.name(silent) };
         format!("it is not known whether {who} updated the deleted rows in the last moment")
-    });
-    lost.into_iter().chain(unknown).collect()
+    })
 }
 
 const COMPARES: &str =

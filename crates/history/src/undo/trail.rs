@@ -1,6 +1,7 @@
 //! What transactions have done to one row, in whatever order they are shown, and the row that follows.
 
 use std::convert::Infallible;
+use std::ops::Range;
 
 use meshrow_core::ids::{HlcTimestamp, Micros};
 use meshrow_core::rows::{Cell, ColumnId, Effect, Knew, Op, RowVersions, Value};
@@ -94,6 +95,16 @@ impl Writes {
         since: HlcTimestamp,
     ) -> impl Iterator<Item = &(ColumnId, HlcTimestamp, Value)> {
         self.updates.iter().filter(move |it| it.1 >= since)
+    }
+
+    /// The latest update in these `times`, unless the row has been inserted or deleted after the stamp `since`.
+    pub fn last_update(
+        &self,
+        times: &Range<HlcTimestamp>,
+        since: HlcTimestamp,
+    ) -> Option<HlcTimestamp> {
+        let latest = self.updates.iter().map(|it| it.1).filter(|it| times.contains(it)).max();
+        latest.filter(|_| self.events.iter().all(|it| it.stamp < since))
     }
 
     pub fn updated(&self, mut row: Cells, since: HlcTimestamp) -> Cells {

@@ -139,6 +139,25 @@ impl Undoing {
         self.latest.get(&of).map(|stamp| (*stamp, self.undos[stamp]))
     }
 
+    /// The rows whose updates came too late if this `undo` has deleted them, each with the latest of those.
+    pub fn updated_after(&self, undo: HlcTimestamp) -> impl Iterator<Item = (RowId, HlcTimestamp)> {
+        // What follows another undo of these rows is late for that one.
+        let next = self.undos.iter().find(|it| *it.0 > undo && self.related.contains(&it.1.target));
+        let times = undo..next.map_or(LAST, |it| *it.0);
+        self.trails.iter().filter_map(move |(row, trail)| {
+            Some((*row, trail.standing.last_update(&times, self.target.stamp)?))
+        })
+    }
+
+    /// Whether the target has an effect that its undo would answer with a delete.
+    pub fn may_delete(&self) -> bool {
+        let op = if self.stands { Op::Delete } else { Op::Insert };
+        let mut ops = self.places.firsts().filter_map(|at| {
+            Some(EffectReader::new(&self.effects[at as usize..]).read().ok()??.op)
+        });
+        ops.any(|it| it == op)
+    }
+
     /// The transactions that some old values may show otherwise than they now stand.
     fn changed_since(&self) -> impl Iterator<Item = HlcTimestamp> {
         let is_missed = |(stamp, undo): &(&HlcTimestamp, &Undo)| {

@@ -227,8 +227,10 @@ impl History {
             let at = self.world.borrow().nodes.iter().position(|it| it.told.contains_key(&target));
             // Only a dropped column or a standing write needs force now.
             let done = self.undo_now(at.unwrap(), (target, stands), true).unwrap();
-            let is_expected =
-                |note: &String| note.contains("no longer fits") || note.contains(LOSES);
+            let is_expected = |note: &String| match done.written {
+                Some(_) => note.contains("no longer fits") || note.contains(LOSES),
+                None => note.contains(LATE),
+            };
             assert!(done.absent.is_empty() && done.notes.iter().all(is_expected));
             let whole =
                 done.left.iter().filter(|it| it.columns.is_empty() && has_note(&done, LOSES));

@@ -129,6 +129,14 @@ fn an_update_beside_the_undo_of_an_insert_is_kept_or_listed_at_whichever_moment_
         let is_gone = history.with(|it| it.nodes[0].row(&[1.into()]).is_none());
         assert_eq!(has_note(&done, LATE), is_gone);
         listed += usize::from(is_gone);
+        // A client that has lost that reply asks again.
+        let again = history.undo_now(0, (mistake, false), false).unwrap();
+        assert_eq!((again.written, again.left_rows), (None, u64::from(is_gone)));
+        assert_eq!(again.notes, done.notes);
+        assert!(!is_gone || again.left == done.left, "{again:?}");
+        history.with(|it| it.cut_off.insert(3));
+        let again = history.undo_now(0, (mistake, false), false).unwrap();
+        assert!(has_note(&again, "in the last moment"), "{again:?}");
         history.finish().unwrap();
     }
     assert!(listed > 0);

@@ -269,7 +269,7 @@ fn undos_that_wait_their_turn_are_refused_together_once_their_origin_is_silent()
 }
 
 #[test]
-fn a_repeat_keeps_and_lists_a_row_whose_old_copy_another_absent_member_updated_later() {
+fn known_issue_a_repeat_keeps_and_lists_a_row_whose_old_copy_another_absent_member_updated_later() {
     repeat_after_a_delete_and_an_update(|_| {});
 }
 

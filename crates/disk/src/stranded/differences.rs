@@ -1,6 +1,6 @@
 //! Finds the unsent writes of a damaged file whose versions are lost, by how its rows differ from the fleet's.
 //!
-//! If the file held every change that the fleet has made to a row, any difference is a change that the fleet lacks.
+//! If the file held every change that the fleet has made to a cell, a difference there is a change that the fleet lacks.
 //! Nothing says which transaction made it, so each gets a stamp before those of all that are listed.
 
 use std::collections::{HashMap, HashSet};
@@ -33,29 +33,25 @@ pub fn keep_differences(
     };
     let catalog = Catalog::load(live).map_err(meshrow_store::Error::from)?;
     let row_of = |effect: &Effect| Some(key_bytes(catalog.table_by_id(effect.table)?, &effect.key));
-    let mut newer = HashSet::new();
+    let (mut explained, before) = listed(dir, row_of, first.time)?;
     let note = |_, effect: &Effect| {
-        newer.extend(row_of(effect));
+        row_of(effect).into_iter().for_each(|row| explained.entry(row).or_default().add(effect));
         Ok(())
     };
     for_each_remembered(live, |stamp| !own.has_record_of(stamp), note)?;
-    let (listed, before) = listed(dir, row_of, first.time)?;
     let last = before.min(own.clock()).max(first.time + 1) - 1;
     let mut stamps = (first.time..).map(|time| HlcTimestamp { time: time.min(last), ..first });
     let is_alike = |it: &&Table| !it.is_linearizable() && catalog.table_by_id(it.id) == Some(it);
     keep(dir, basis, false, |add| {
         for table in basis.catalog.tables.iter().filter(is_alike) {
             Rows::of(table).compare(damaged, live, &mut |mut effect| {
-                let row = key_bytes(table, &effect.key);
-                let listed = listed.get(&row);
-                if effect.op == Op::Update {
-                    effect
-                        .cells
-                        .retain(|cell| listed.is_none_or(|it| !it.columns.contains(&cell.0)));
+                let explained = explained.get(&key_bytes(table, &effect.key));
+                if let Some(explained) = explained.filter(|_| effect.op == Op::Update) {
+                    effect.cells.retain(|cell| !explained.columns.contains(&cell.0));
                 }
-                let is_known = listed.is_some_and(|it| it.is_whole)
-                    || effect.op == Op::Update && effect.cells.is_empty();
-                if is_known || newer.contains(&row) {
+                if explained.is_some_and(|it| it.is_whole)
+                    || effect.op == Op::Update && effect.cells.is_empty()
+                {
                     Ok(())
                 } else {
                     add(stamps.next().unwrap_or(first), &effect)
@@ -78,29 +74,33 @@ fn first_lacking(own: &FleetState, fleet: &FleetState) -> Option<HlcTimestamp> {
     lacking.filter(|it| it.time > 0 && !fleet.has_record_of(*it)).filter_map(first).min()
 }
 
-/// What the transactions that are stranded already say of a row.
+/// The parts of a row that may differ for a known reason: a transaction that is stranded already, or one
+/// of the fleet's that the file lacked.
 #[derive(Default)]
-struct Listed {
+struct Explained {
     /// One inserts or deletes it.
     is_whole: bool,
     columns: HashSet<ColumnId>,
 }
 
-/// By row, with the earliest of their times from `since` on.
+impl Explained {
+    fn add(&mut self, effect: &Effect) {
+        self.is_whole |= effect.op != Op::Update;
+        self.columns.extend(effect.columns());
+    }
+}
+
+/// What the stranded transactions explain, by row, with the earliest of their times from `since` on.
 fn listed(
     dir: &Directory,
     row_of: impl Fn(&Effect) -> Option<Vec<u8>>,
     since: Micros,
-) -> Result<(HashMap<Vec<u8>, Listed>, Micros), Error> {
-    let (conn, mut all) = (open(&dir.path().join(FILE))?, HashMap::<_, Listed>::new());
+) -> Result<(HashMap<Vec<u8>, Explained>, Micros), Error> {
+    let (conn, mut all) = (open(&dir.path().join(FILE))?, HashMap::<_, Explained>::new());
     let mut select = conn.prepare("SELECT effect FROM effects").map_err(plain)?;
     for bytes in select.query_map([], |row| row.get::<_, Vec<u8>>(0)).map_err(plain)? {
         for effect in rows::decode(&bytes.map_err(plain)?).into_iter().flatten() {
-            let Some(listed) = row_of(&effect).map(|row| all.entry(row).or_default()) else {
-                continue;
-            };
-            listed.is_whole |= effect.op != Op::Update;
-            listed.columns.extend(effect.cells.iter().map(|cell| cell.0));
+            row_of(&effect).into_iter().for_each(|row| all.entry(row).or_default().add(&effect));
         }
     }
     let earliest = "SELECT min(time) FROM effects WHERE time >= ?";

@@ -216,8 +216,9 @@ fn salvaged_after(steps: &[&str]) -> TestFleet {
     fleet
 }
 
-#[test]
-fn unsent_writes_whose_own_versions_are_damaged_are_stranded_by_how_their_rows_differ() {
+/// The table has five rows. While n2 is cut off, each node runs its statement in turn. Then n2 loses its
+/// log and its versions, and returns.
+fn with_damaged_versions(writes: &[(usize, &str)]) -> TestFleet {
     let fleet = TestFleet::up(3, 1);
     let (node, home) = (fleet.n(2), dir(&fleet, "n2"));
     node.migrate("CREATE TABLE t (k INT PRIMARY KEY, a, b)").ok();
@@ -233,20 +234,8 @@ fn unsent_writes_whose_own_versions_are_damaged_are_stranded_by_how_their_rows_d
     });
     crate::members::await_voters(&fleet, 3);
     fleet.partition("n2").unwrap();
-    for sql in [
-        "INSERT INTO t VALUES (6, 6, 6)",
-        "UPDATE t SET a = 0 WHERE k = 1",
-        "DELETE FROM t WHERE k = 2",
-    ] {
-        node.write(sql).ok();
-    }
-    // These rows differ too, but by no write of n2's.
-    for sql in [
-        "INSERT INTO t VALUES (7, 7, 7)",
-        "UPDATE t SET b = 0 WHERE k = 3",
-        "DELETE FROM t WHERE k = 4",
-    ] {
-        fleet.n(0).write(sql).ok();
+    for (at, sql) in writes {
+        fleet.n(*at).write(sql).ok();
     }
     fleet.stop("n2").ok();
     fs::remove_dir_all(home.join("log")).unwrap();
@@ -254,13 +243,53 @@ fn unsent_writes_whose_own_versions_are_damaged_are_stranded_by_how_their_rows_d
     fleet.heal().and_then(|_| fleet.start("n2")).unwrap();
     node.await_health();
     eventually("it has salvaged", || home.join("set-aside/0001/salvaged").exists());
+    fleet
+}
+
+fn assert_only_force_replays(fleet: &TestFleet, transactions: u64, rows: serde_json::Value) {
+    let node = fleet.n(2);
     let replay = |options| node.post(&format!("/v1/stranded/replay{options}"), "").ok();
     assert_eq!(
         [replay("")["transactions"].clone(), replay("?force=true")["transactions"].clone()],
-        [0, 3]
+        [0, transactions]
     );
-    let rows = json!([[1, 0, 1], [3, 3, 0], [5, 5, 5], [6, 6, 6], [7, 7, 7]]);
     eventually("it has both sides' writes", || node.rows("SELECT * FROM t ORDER BY k") == rows);
+}
+
+#[test]
+fn unsent_writes_whose_own_versions_are_damaged_are_stranded_by_how_their_rows_differ() {
+    let fleet = with_damaged_versions(&[
+        (2, "INSERT INTO t VALUES (6, 6, 6)"),
+        (2, "UPDATE t SET a = 0 WHERE k = 1"),
+        (2, "DELETE FROM t WHERE k = 2"),
+        // These rows differ too, but by no write of n2's.
+        (0, "INSERT INTO t VALUES (7, 7, 7)"),
+        (0, "UPDATE t SET b = 0 WHERE k = 3"),
+        (0, "DELETE FROM t WHERE k = 4"),
+    ]);
+    let rows = json!([[1, 0, 1], [3, 3, 0], [5, 5, 5], [6, 6, 6], [7, 7, 7]]);
+    assert_only_force_replays(&fleet, 3, rows);
+}
+
+#[test]
+fn an_unsent_write_with_damaged_versions_is_stranded_though_the_fleet_has_updated_its_row() {
+    let fleet = with_damaged_versions(&[
+        (2, "UPDATE t SET a = 0 WHERE k = 1"),
+        (2, "DELETE FROM t WHERE k = 2"),
+        (0, "UPDATE t SET b = 9"),
+        (0, "REPLACE INTO t VALUES (4, 8, 8)"),
+    ]);
+    assert_only_force_replays(&fleet, 2, json!([[1, 0, 9], [3, 3, 9], [4, 8, 8], [5, 5, 9]]));
+}
+
+#[test]
+fn known_issue_an_unsent_write_with_damaged_versions_is_not_listed_if_the_fleet_wrote_its_cell() {
+    let fleet = with_damaged_versions(&[
+        (0, "UPDATE t SET a = 'earlier' WHERE k = 1"),
+        (2, "UPDATE t SET a = 'later' WHERE k = 1"),
+    ]);
+    assert_eq!(fleet.n(2).status()["stranded"], 0);
+    assert_eq!(fleet.n(2).rows("SELECT a FROM t WHERE k = 1"), json!([["earlier"]]));
 }
 
 #[test]

@@ -16,7 +16,7 @@ The bytes in the two blocks are gone, and no fix can bring them back. Only a sec
 **A batch that was zeroed with its parity** still left no warning, as a staged power cut showed. But that batch had overwritten the parity of the one before. A segment either ends with its last batch or goes on to that one's parity,
 so zeros in the parity's place now count as a cut batch too. That costs no write. `outside::losses` stages both cases on a disk whose power is cut.
 
-**What remains.** A disk that returns the very bytes of before the batch, or a file that ends just there, leaves no trace if `log/synced` is as old. That disk equals one whose power failed a moment earlier.
+**What remains.** A disk that returns the very bytes of before the batch, or a file that ends just there, leaves no trace if `log/synced` is as old. That disk equals one whose power failed a moment earlier, when the write was not yet confirmed. Recovery reads only the disk, so it must treat both alike, and no fix can bring the write back.
 An independent test staged that, and `known_issue_a_disk_that_confirms_the_last_batch_and_then_drops_it_leaves_no_trace` shows it. Writing `log/synced` out with each batch would give a warning, but not the write, and only if the disk kept that one. It would double the disk's operations for each commit, so it was not built.
 A damaged record's idempotency key is lost with it.
 

@@ -4,10 +4,11 @@ use std::collections::{HashMap, HashSet};
 
 use meshrow_core::control::Control;
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::HlcTimestamp;
+use meshrow_core::ids::{HlcTimestamp, TxnId};
+use meshrow_core::rows::EffectReader;
 use meshrow_core::txn::Txn;
 use meshrow_log::Reader;
-use meshrow_schema::Change;
+use meshrow_schema::{Catalog, Change, Fit};
 
 use super::{Basis, keep_logged};
 use crate::directory::identity::Identity;
@@ -23,6 +24,9 @@ pub struct Descent {
     pub shared_version: u64,
     /// It has a schema change that the fleet is not known to have made.
     pub has_own_schema: bool,
+    /// The node had the fleet's present schema. Whatever it made of that, each of the fleet's ids then
+    /// meant the same to it, since none is used twice.
+    had_present_schema: bool,
 }
 
 impl Descent {
@@ -59,7 +63,8 @@ impl Descent {
                 shared.insert(txn.stamp());
             }
         }
-        Self { log, shared, shared_version, has_own_schema }
+        let had_present_schema = identity.is_some_and(|it| has_reported_schema(it, fleet));
+        Self { log, shared, shared_version, has_own_schema, had_present_schema }
     }
 
     /// Strands the transactions whose ids surely mean what they do in `live`, the fleet's basis.
@@ -69,7 +74,36 @@ impl Descent {
         live: &Basis,
         fleet: &FleetState,
     ) -> Result<(), Error> {
-        keep_logged(dir, (live, fleet), self.log.intact(), |txn| self.shared.contains(&txn.stamp()))
-            .map(drop)
+        let is_shared = |txn: &Txn| self.shared.contains(&txn.stamp());
+        keep_logged(dir, (live, fleet), self.log.intact(), is_shared)?;
+        if self.had_present_schema {
+            // It may have changed its schema since, so these need force and meet the constraints again.
+            let basis = Basis { catalog: live.catalog.clone(), is_unproven: true, ..*live };
+            let fits = |txn: &Txn| {
+                !fleet.has_record_of(txn.stamp()) && has_only_ids_of(&live.catalog, txn)
+            };
+            keep_logged(dir, (&basis, fleet), self.log.intact(), fits)?;
+        }
+        Ok(())
     }
+}
+
+/// Whether the fleet holds a report by this very disk from after its last schema change.
+fn has_reported_schema(identity: &Identity, fleet: &FleetState) -> bool {
+    let member = fleet.member(identity.member).filter(|_| identity.fleet == fleet.fleet());
+    let run =
+        member.filter(|it| it.report().decree >= fleet.schema_number()).and_then(|it| it.started);
+    run.is_some_and(|HlcTimestamp { origin, .. }| {
+        identity.held(TxnId { origin, version: fleet.version(origin) })
+    })
+}
+
+fn has_only_ids_of(catalog: &Catalog, txn: &Txn) -> bool {
+    let mut effects = EffectReader::new(txn.rows());
+    while let Ok(Some(effect)) = effects.read() {
+        if catalog.fit(effect.table, effect.columns()) == Fit::Unknown {
+            return false;
+        }
+    }
+    true
 }

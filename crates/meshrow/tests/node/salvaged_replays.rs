@@ -107,21 +107,63 @@ fn a_short_log_without_a_catalog_is_replayed_if_there_was_no_fork() {
     assert_eq!(fleet.n(2).rows("SELECT value FROM items WHERE id = 11"), json!([["wanted"]]));
 }
 
+/// n2 is cut off, and the fleet holds its report from after the last schema change.
+fn with_n2_cut_off_after_a_seal() -> TestFleet {
+    let fleet = TestFleet::up(3, 1);
+    crate::members::await_voters(&fleet, 3);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 'old'), (2, 'old')").ok();
+    fleet.n(0).write("DELETE FROM items WHERE id = 2").ok();
+    fleet.converge();
+    (0..3).for_each(|at| crate::catch_up::await_seal(&fleet.n(at)));
+    fleet.partition("n2").unwrap();
+    fleet
+}
+
+#[test]
+fn a_short_log_without_catalog_or_digests_is_replayed_if_the_fleet_has_kept_its_schema() {
+    let fleet = with_n2_cut_off_after_a_seal();
+    stop_with_a_short_log(&fleet, "INSERT INTO items VALUES (11, 'wanted')");
+    drop_digests_from_identity(&fleet);
+    salvage_and_replay(&fleet);
+    assert_eq!(fleet.n(2).rows("SELECT value FROM items WHERE id = 11"), json!([["wanted"]]));
+}
+
+#[test]
+fn a_fork_without_digests_writes_to_no_table_that_the_fleet_creates_after_its_return() {
+    let fleet = with_n2_cut_off_after_a_seal();
+    let node = fleet.n(2);
+    eventually("n2 has used force", || {
+        node.post("/v1/members/n0/retire?force=true&gone=n1", "").status == 200
+    });
+    node.migrate("CREATE TABLE scratch (id INTEGER PRIMARY KEY, note)").ok();
+    stop_with_a_short_log(&fleet, "INSERT INTO scratch VALUES (1, 'junk')");
+    drop_digests_from_identity(&fleet);
+    salvage_and_replay(&fleet);
+    node.migrate("CREATE TABLE routes (id INTEGER PRIMARY KEY, port)").ok();
+    assert_skipped(&node, true, "cannot tell which table");
+    assert_eq!(node.rows("SELECT * FROM routes"), json!([]));
+}
+
 #[test]
 #[should_panic(expected = "not even force replays it")]
-fn known_issue_that_a_short_log_without_a_catalog_fits_no_table_if_0_4_0_wrote_the_identity() {
+fn known_issue_that_a_short_log_without_catalog_or_digests_fits_no_table_after_a_schema_change() {
     let fleet = with_n2_cut_off();
     stop_with_a_short_log(&fleet, "INSERT INTO items VALUES (11, 'wanted')");
-    // That release wrote the same fields, but for `decrees`.
-    let text = fs::read_to_string(path(&fleet, "identity")).unwrap();
+    drop_digests_from_identity(&fleet);
+    fleet.n(0).migrate("CREATE TABLE routes (id INTEGER PRIMARY KEY, port)").ok();
+    salvage_and_replay(&fleet);
+    let rows = fleet.n(2).rows("SELECT value FROM items WHERE id = 11");
+    assert_eq!(rows, json!([["wanted"]]), "not even force replays it");
+}
+
+fn drop_digests_from_identity(fleet: &TestFleet) {
+    // 0.4.0 wrote the same fields, but for `decrees`.
+    let text = fs::read_to_string(path(fleet, "identity")).unwrap();
     let at = |field: &str| text.find(&format!(r#","{field}":"#)).unwrap();
     let head = [&text[..at("decrees")], &text[at("files")..at("crc")]].concat();
     let shift = |crc: u32, _| (crc >> 1) ^ ((crc & 1) * 0xedb8_8320);
     let crc = !head.bytes().fold(u32::MAX, |crc, byte| (0..8).fold(crc ^ u32::from(byte), shift));
-    fs::write(path(&fleet, "identity"), format!(r#"{head},"crc":{crc}}}"#)).unwrap();
-    salvage_and_replay(&fleet);
-    let rows = fleet.n(2).rows("SELECT value FROM items WHERE id = 11");
-    assert_eq!(rows, json!([["wanted"]]), "not even force replays it");
+    fs::write(path(fleet, "identity"), format!(r#"{head},"crc":{crc}}}"#)).unwrap();
 }
 
 /// Runs each transaction on n3 or n4, which are cut off from all others. A plain replay must then

@@ -9,7 +9,7 @@ use crate::stage::{Outcome, SEEDS, Stage, play, play_seed, play_with};
 
 const MISSED_BYTES: usize = 3_000_000;
 
-fn staging_failures(world: &World) -> usize {
+pub fn staging_failures(world: &World) -> usize {
     world.counts.get("pieces: staging failed").map_or(0, |count| *count as usize)
 }
 

@@ -6,6 +6,7 @@ use meshrow_core::wire::{Envelope, Message};
 use meshrow_sim::world::Statement::{Pad, Upsert};
 use meshrow_sim::world::{Mode, Settings, World};
 
+use crate::jams::staging_failures;
 use crate::stage::{Outcome, Stage};
 
 const ORIGIN: usize = 5;
@@ -67,8 +68,7 @@ fn a_transaction_too_large_to_push_is_passed_on_before_it_is_whole() {
 /// When each of two nodes shows a large write, the second behind a thin link, while a third goes on writing.
 fn shown_at(world: &mut World, late_dies: bool) -> Outcome<[Micros; 2]> {
     let ([origin, late, early, light], mut shown) = ([0, 1, 2, 4], [0; 2]);
-    // A node that loses its staged copy fetches it again, and so takes longer than any other waits.
-    world.settings.staging_failures = Some(0);
+    let lost_before = staging_failures(world);
     world.network.narrow(late, 8 * MB as u64);
     world.commit(light, Upsert(2, 1))?;
     let (large, began) = (write(world, origin, 1, 5 * MB, MILLI)?, world.now());
@@ -82,6 +82,16 @@ fn shown_at(world: &mut World, late_dies: bool) -> Outcome<[Micros; 2]> {
         for (at, host) in shown.iter_mut().zip([early, late]).filter(|it| *it.0 == 0) {
             *at = if world.disk(host).fleet_state.holds(large) { world.now() - began } else { 0 };
         }
+    }
+    if staging_failures(world) > lost_before {
+        // A node that loses its staged copy fetches it again, which takes longer than the others wait.
+        assert!(late_dies || shown.iter().all(|at| *at > 0), "{shown:?} µs");
+        if late_dies {
+            world.until("shown", |world| world.disk(early).fleet_state.holds(large))?;
+            world.boot(late);
+            world.until("back", |world| world.disk(late).fleet_state.holds(large))?;
+        }
+        return shown_at(world, late_dies);
     }
     Ok(shown)
 }
@@ -454,6 +464,7 @@ fn a_node_that_gets_decrees_late_prunes_although_their_publishers_long_write_is_
 
 #[test]
 fn known_issue_a_backlog_that_takes_a_link_twelve_seconds_reaches_many_regions_late() {
+    let overdue = std::cell::Cell::new(0);
     play((30, 30), 250_000, |world| {
         let cut = world.isolate(&[ORIGIN]);
         let last = write(world, ORIGIN, 60, 50_000, 30 * MILLI)?;
@@ -464,11 +475,13 @@ fn known_issue_a_backlog_that_takes_a_link_twelve_seconds_reaches_many_regions_l
         };
         world.run(30 * SECOND)?;
         assert!(lacking(world) > 0);
-        // On one seed in eight, the last few take over a minute.
+        // On one seed in twenty, the last few take over a minute.
         world.run(30 * SECOND)?;
         assert!(lacking(world) <= 5, "{} nodes lack it", lacking(world));
+        overdue.set(overdue.get() + usize::from(lacking(world) > 0));
         world.until("spread", |world| lacking(world) == 0)
     });
+    assert!(overdue.get() <= meshrow_seeds::seeds(0..2).count().div_ceil(4), "{overdue:?}");
 }
 
 /// A node has no room for a voter's short write. Then that voter does `next`, and another node writes.

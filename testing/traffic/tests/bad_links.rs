@@ -65,8 +65,10 @@ fn mean(reports: &[Report], figure: fn(&Report) -> Option<f64>) -> f64 {
 #[test]
 fn a_link_that_cannot_carry_one_copy_is_used_for_one() {
     let reports = overloaded(12);
-    assert!(reports.iter().all(|it| it.snapshots == 0), "{reports:?}");
-    assert!(mean(&reports, |it| it.lag_over_bad_links[0]) < 5500.0);
+    for report in &reports {
+        assert!(report.snapshots == 0 && report.lag_over_bad_links[0] < Some(6000.0), "{report:?}");
+    }
+    assert!(mean(&reports, |it| it.lag_over_bad_links[0]) < 4200.0);
     // With two copies it could not be over a half.
     assert!(mean(&reports, |it| it.use_of_thin_links) > 0.7);
 }
@@ -74,7 +76,7 @@ fn a_link_that_cannot_carry_one_copy_is_used_for_one() {
 /// If the link carried one copy in order, the median would be under 2 s.
 #[test]
 fn known_issue_writes_cross_a_link_that_cannot_carry_one_copy_later_than_it_allows() {
-    assert!(mean(&overloaded(4), |it| it.lag_over_bad_links[0]) > 3000.0);
+    assert!(mean(&overloaded(4), |it| it.lag_over_bad_links[0]) > 2000.0);
 }
 
 #[test]

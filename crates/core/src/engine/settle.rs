@@ -25,7 +25,7 @@ impl Engine {
             self.node.out.act(Action::KeepOpen(peers));
         }
         for link in self.node.overlay.take_full_links(now) {
-            self.node.overlay.set_behind(link.is_mine && self.anti_entropy.is_far_behind());
+            self.node.overlay.set_behind(link.is_mine && self.anti_entropy.is_far_behind(now));
             // If the thin link is the peer's, the fetchers of all other regions share it.
             let overlay = &self.node.overlay;
             let sharers = if overlay.has_thin_link(now) { 1 } else { overlay.region_count() / 2 };

@@ -157,9 +157,11 @@ impl AntiEntropy {
         })
     }
 
-    /// Whether more is left to fetch than one answer brings.
-    pub fn is_far_behind(&self) -> bool {
-        self.is_snapshot_running() || self.views.values().any(|view| view.feeding)
+    /// Whether more is left to fetch than one prompt answer brings.
+    pub fn is_far_behind(&self, now: Micros) -> bool {
+        self.is_snapshot_running()
+            || self.views.values().any(|view| view.feeding)
+            || self.pulls.waits_for_room(now)
     }
 
     /// Whether a long pull has lately brought something.

@@ -31,6 +31,8 @@ const LONGEST_FIRST_PATIENCE: Micros = 4 * SECOND;
 /// A later part gets four times the longest wait for one in this pull or the last, within these
 /// bounds. The upper one is also how long a pull is remembered after it is given up.
 const PATIENCE: (Micros, Micros) = (3 * SECOND, 12 * SECOND);
+/// An answer that finds room ends within this time of its pull.
+const PROMPT: Micros = 500 * MILLI;
 
 /// How an answer shares its link.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -124,6 +126,12 @@ impl Pulls {
     /// When the oldest long answer began that has yet to end.
     pub fn long_answer_since(&self) -> Option<Micros> {
         self.awaited().filter(|pull| pull.is_long).map(|pull| pull.begun_at).min()
+    }
+
+    /// Whether an answer has begun to cross a full link, and is slow to end.
+    pub fn waits_for_room(&self, now: Micros) -> bool {
+        let mut begun = self.by_request.values().filter(|it| it.longest_wait.is_some());
+        begun.any(|it| it.unserved.is_some() && now > it.asked_at + PROMPT)
     }
 
     pub fn is_gaining(&self, now: Micros) -> bool {

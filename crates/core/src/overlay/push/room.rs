@@ -34,6 +34,9 @@ const SAMPLE: u32 = 32;
 /// The percentages of lost batches that show a full link: with a queue, and without. Less is a poor
 /// link, where spare copies are what helps, or one that a TCP flow fills, where pulls would starve.
 const OVERFLOWING: [u32; 2] = [25, 50];
+/// The same with a queue, while the region is far behind. Its pulls yield to pushes, and the pushes wait
+/// there for what the pulls would bring. A TCP flow loses far less than this.
+const OVERFLOWING_WHILE_BEHIND: u32 = 9;
 /// Spare copies have long gone from a link that has overflowed for this long.
 const LASTING: Micros = 3 * SECOND;
 /// An overflow is over once it has not shown for this long.
@@ -116,6 +119,8 @@ pub struct Room {
     sample: (u32, u32),
     dropped_at: Option<Micros>,
     is_losing: bool,
+    /// What the entry last said of its region.
+    is_behind: bool,
     /// When it began to overflow, and when it last did.
     overflow: Option<(Micros, Micros)>,
     /// The place in [`LIMITS`], and since when there has been no reason to stay there.
@@ -163,8 +168,13 @@ impl Room {
         self.answered_at = now;
         let is_queued = self.is_queued(now);
         let has_queue = is_queued || queue > QUEUED && self.is_congested(now);
+        let starves_pulls = has_queue && self.is_behind;
         if let (sent @ SAMPLE.., missed) = self.sample {
-            self.is_losing = 100 * missed >= sent * OVERFLOWING[usize::from(!has_queue)];
+            let too_many = match starves_pulls {
+                true => OVERFLOWING_WHILE_BEHIND,
+                false => OVERFLOWING[usize::from(!has_queue)],
+            };
+            self.is_losing = 100 * missed >= sent * too_many;
             self.sample = (0, 0);
         } else if queue <= QUEUED
             && (self.sample.1 == 0 || self.dropped_at.is_some_and(|at| now > at + JAMMED))
@@ -182,7 +192,9 @@ impl Room {
         if self.is_losing || is_queued && queue > JAMMED {
             let since = self.overflow.map_or(now, |(since, _)| since);
             self.overflow = Some((since, now));
-            if now >= since + LASTING && now >= self.step.1 + STEP {
+            if (now >= since + LASTING || starves_pulls && self.is_losing)
+                && now >= self.step.1 + STEP
+            {
                 self.fall_to(now, (self.step.0 + 1).min(LIMITS.len() - 1));
             }
         }
@@ -216,6 +228,7 @@ impl Room {
 
     /// The entry says whether its region is far behind. Pushes are of no use to it until it has caught up.
     pub fn on_progress(&mut self, now: Micros, is_behind: bool) {
+        self.is_behind = is_behind;
         let (step, since) = self.step;
         if is_behind && self.overflow.is_none() {
             self.step.1 = now;
@@ -357,6 +370,21 @@ mod tests {
         assert_eq!(room.limit(), 0);
         answer(&mut room, 20 * SECOND..24 * SECOND, 0, false);
         assert!(!room.is_overloaded());
+    }
+
+    #[test]
+    fn a_link_that_drops_some_pushes_is_left_to_pulls_only_while_its_region_is_behind() {
+        let is_overloaded = |missed, is_behind| {
+            let mut room = Room::default();
+            answer(&mut room, 0..SECOND, 0, is_behind);
+            for now in (SECOND..6 * SECOND).step_by(200 * MILLI as usize) {
+                (0..SAMPLE).for_each(|_| room.on_sent());
+                room.on_missed(now, missed, None);
+                answer(&mut room, now..now + 200 * MILLI, 100 * MILLI + now / 100, is_behind);
+            }
+            room.is_overloaded()
+        };
+        assert!(is_overloaded(4, true) && !is_overloaded(4, false) && !is_overloaded(1, true));
     }
 
     #[test]

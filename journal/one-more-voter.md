@@ -1,6 +1,6 @@
 # One more voter after a power cut
 
-[A later fix](bugs/images_of_two_voters_show_old_rows.md) leaves out as many voters as could be images, and removes `wait_for_voters`.
+[A later fix](bugs/images_of_two_voters_show_old_rows.md) leaves out as many voters as could be images.
 
 **In short.** A node that has booted leaves one voter out of its count, since that one may be an old image. A voter that has changed its address counts only once most voters know that. The price is that a fleet needs five of seven voters back after a power cut, or all of three.
 

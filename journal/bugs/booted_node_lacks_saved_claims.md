@@ -10,7 +10,7 @@
 
 **Cost.** If the power fails everywhere in the middle of a claim, no node answers until every voter is back or replaced, or the operator gives `--trust-disk`.
 
-**What remains.** A node that reaches too few voters, and goes by a fresh peer, hears of no such claim.
+**By way of a fresh peer.** A node that reaches too few voters hears of no such claim, and we listed that as open. But it goes by the staleness that counts saved claims, so its peer is not fresh until it has them. `a_leader_that_returns_on_an_old_disk_beside_one_fresh_peer_shows_its_last_claim` shows that, and fails if the node goes by what the voters have applied.
 
 **A hole in that fix.** An independent test, run by a model, restarted the process during the wait, which was only in memory. The node then answered at once. Now it saves its disk as unvouched until the wait is over, so the next run asks the voters again. `a_booted_nodes_wait_for_saved_claims_outlasts_a_restart` shows that.
 

@@ -123,8 +123,8 @@ pub struct Options {
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub leave_on_stop: Option<bool>,
 
-    /// It has no effect, and is accepted because the manual of 0.6.0 advised it
-    #[arg(long, hide = true, value_name = "BOOL", value_parser = BoolishValueParser::new())]
+    /// At every start, answer only after hearing from a majority of the voters, and after a boot only once proven
+    #[arg(long, env = "MESHROW_WAIT_FOR_VOTERS", value_name = "BOOL", value_parser = BoolishValueParser::new())]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub wait_for_voters: Option<bool>,
 
@@ -216,6 +216,9 @@ pub struct Config {
     /// Spares an operator each retirement. It is off, because every restart would then be a join. Turn
     /// it on where a stop takes the disk with it. See `journal/churn.md`.
     pub leave_on_stop: bool,
+    /// Asks more of a start than the default does. It is off, because a region that is cut off must
+    /// still serve.
+    pub wait_for_voters: bool,
     pub direct_apply: bool,
     /// The operator's word that the disk is no old image and no clone.
     pub trust_disk: bool,
@@ -270,6 +273,7 @@ impl Options {
                 .map(|it| Duration::from_secs(it.get().into())),
             leave_on_stop: self.leave_on_stop.or(file.leave_on_stop).unwrap_or(false),
             direct_apply: self.direct_apply.or(file.direct_apply).unwrap_or(true),
+            wait_for_voters: self.wait_for_voters.or(file.wait_for_voters).unwrap_or(false),
             trust_disk: self.trust_disk.or(file.trust_disk).unwrap_or(false),
             trust_clock: self.trust_clock.or(file.trust_clock).unwrap_or(false),
             snapshot_budget: Budget {

@@ -55,6 +55,7 @@ impl Node {
             seeds: vec![history::address(0)],
             replaced_grace: REPLACED_GRACE,
             silence_limit: None,
+            waits_for_voters: false,
             assurance: Assurance::Operator(None),
             shown_elsewhere: None,
             former_member: None,

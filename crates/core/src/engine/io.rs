@@ -38,6 +38,9 @@ pub struct Boot {
     pub replaced_grace: Micros,
     /// How long a member may be silent before the fleet retires it.
     pub silence_limit: Option<Micros>,
+    /// Makes even a member with an intact disk wait, before it serves, until it is proven and has
+    /// caught up with a majority of the voters.
+    pub waits_for_voters: bool,
     pub assurance: Assurance,
     /// The high-water mark of what this node served from other directories. It is no evidence about
     /// this disk.

@@ -32,6 +32,7 @@ fn founder(format: u32) -> Engine {
         seeds: Vec::new(),
         replaced_grace: REPLACED_GRACE,
         silence_limit: None,
+        waits_for_voters: false,
         assurance: Assurance::Operator(None),
         shown_elsewhere: None,
         former_member: None,

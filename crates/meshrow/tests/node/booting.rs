@@ -266,6 +266,23 @@ fn a_booted_node_waits_for_most_voters_and_then_restarts_without_any() {
 }
 
 #[test]
+fn a_node_that_waits_for_voters_answers_nothing_after_a_restart_until_it_reaches_them() {
+    let fleet = TestFleet::up_with(3, 1, &["--wait-for-voters"]);
+    await_voters(&fleet, 3);
+    let node = fleet.n(2);
+    node.write("INSERT INTO items VALUES (1, 'deleted')").ok();
+    fleet.converge();
+    fleet.partition("n2").and_then(|_| fleet.kill("n2")).unwrap();
+    fleet.n(0).write("DELETE FROM items").ok();
+    launch(&fleet, "n2");
+    await_reason(&node, "what a majority of the voters hold");
+    node.query("", "SELECT * FROM items").refused(503, "not_ready", "");
+    fleet.heal().unwrap();
+    node.await_health();
+    assert_eq!(node.count(), 0);
+}
+
+#[test]
 fn with_trusted_disks_a_node_that_boots_cut_off_or_at_another_address_is_the_member() {
     let fleet = TestFleet::up_with(3, 1, &["--trust-disk"]);
     await_voters(&fleet, 3);

@@ -212,7 +212,6 @@ fn a_fleet_that_returns_from_a_power_cut_without_a_voter_says_so_until_its_place
 
 #[test]
 fn a_fleet_returns_from_a_power_cut_that_costs_one_disk_of_three() {
-    // The option has no effect, but a command line of 0.6.0 may have it.
     let fleet = TestFleet::up_with(3, 1, &["--wait-for-voters"]);
     await_voters(&fleet, 3);
     let marks: Vec<_> = fleet.all().iter().map(mark_of).collect();

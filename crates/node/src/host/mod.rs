@@ -244,7 +244,9 @@ impl Host {
             Input::Disk(Notice::AsFound(readers, fleet_state, member)) => {
                 self.node.show_members(Sighting::by(&fleet_state, member, &Default::default()));
                 self.node.use_readers(readers);
-                self.node.change_gate(Gate::found_intact);
+                if !self.node.config().wait_for_voters {
+                    self.node.change_gate(Gate::found_intact);
+                }
             }
             Input::Seeds(seeds) => {
                 self.seeds.clone_from(&seeds);
@@ -296,6 +298,7 @@ impl Host {
             replaced_grace: (self.node.config().replaced_grace)
                 .map_or(REPLACED_GRACE, |it| it.as_micros() as Micros),
             silence_limit: self.node.config().retire_silent.map(|it| it.as_micros() as Micros),
+            waits_for_voters: self.node.config().wait_for_voters,
             assurance: if self.node.config().trust_disk {
                 run.assurance.trusted()
             } else {

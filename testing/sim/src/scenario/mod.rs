@@ -107,6 +107,9 @@ impl Scenario {
         };
         let deck = faults::deal(seed, &mut rng);
         settings.replaced_grace = pick(&mut rng, &[10 * SECOND, settings.replaced_grace]);
+        // With most voters gone, an operator would have to turn this off.
+        settings.waits_for_voters =
+            seed.is_multiple_of(2) && deck.iter().all(|(fault, _)| fault.keeps_disks());
         settings.trusts_disks =
             seed % 8 == 1 && !deck.iter().any(|(fault, _)| fault.makes_images());
         // It may retire the anchor, so the fleet must not depend on that one's disk.

@@ -196,7 +196,8 @@ impl World {
         let (now, calm) = (self.now(), self.is_calm_for(host));
         let past = &self.disk(host).past;
         // A restart carries on as it was, so one that was waiting for vouchers goes on waiting.
-        let intact = past.served && !past.is_unvouched && !past.tampered;
+        let intact =
+            past.served && !past.is_unvouched && !past.tampered && !self.settings.waits_for_voters;
         let run = self.run_mut(host);
         run.startup.undisturbed &= calm;
         let intact = intact && run.startup.is_assured && !run.startup.is_told_of_clone;

@@ -157,7 +157,8 @@ impl World {
         if how == Restore::Detected {
             (disk.member, disk.vote, disk.past.served) = (MemberId(self.rng.u64(..)), None, false);
         }
-        self.machines[host].is_trusted = disk.past.tampered && self.settings.trusts_images;
+        self.machines[host].is_trusted =
+            disk.past.tampered && self.settings.trusts_images && !self.settings.waits_for_voters;
         disk.past.is_image = disk.past.tampered && disk.fleet_state.has_started(disk.member);
         let home = disk.fleet_state.member(disk.member).map(|member| member.member_info.address);
         disk.past.is_clone = home.is_some_and(|home| home != address(host));

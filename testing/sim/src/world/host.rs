@@ -84,6 +84,7 @@ impl World {
             seeds: self.living().into_iter().take(self.settings.seeds).map(address).collect(),
             replaced_grace: self.settings.replaced_grace,
             silence_limit: self.settings.silence_limit,
+            waits_for_voters: self.settings.waits_for_voters,
             assurance: self.assurance(host),
             shown_elsewhere: self.unreached_elsewhere(host),
             former_member,

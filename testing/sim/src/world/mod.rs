@@ -83,11 +83,13 @@ pub struct Settings {
     pub seeds: usize,
     pub replaced_grace: Micros,
     pub silence_limit: Option<Micros>,
+    pub waits_for_voters: bool,
     /// Booted nodes skip their wait for most voters. The others must survive the runs that images then begin.
     pub takes_stale_word: bool,
     /// How many in a hundred of the crashes and restored disks take the machine's memory with them.
     pub reboots: u64,
     /// The operator vouches for every old or cloned disk, which the protocol must then survive.
+    /// It gives way to `waits_for_voters`.
     pub trusts_images: bool,
     /// Every node runs with the operator's word for its disk.
     pub trusts_disks: bool,
@@ -117,6 +119,7 @@ impl Default for Settings {
             seeds: usize::MAX,
             replaced_grace: REPLACED_GRACE,
             silence_limit: None,
+            waits_for_voters: false,
             takes_stale_word: false,
             reboots: 0,
             trusts_images: true,

@@ -136,8 +136,8 @@ fn a_node_answers_from_no_rolled_back_disk() {
 
 #[test]
 fn a_fleet_returns_from_a_crash_of_every_node() {
-    let settings = Settings { trusts_images: false, ..Settings::default() };
-    for size in [1, 2, 3, 9] {
+    for (size, waits_for_voters) in [1, 2, 3, 9].map(|it| [(it, false), (it, true)]).concat() {
+        let settings = Settings { waits_for_voters, trusts_images: false, ..Settings::default() };
         play_with(size, &settings, |world| {
             world.hosts().for_each(|host| world.crash(host));
             for host in world.hosts() {
@@ -280,6 +280,7 @@ fn a_newcomer_that_finds_its_twins_start_in_a_snapshot_does_not_pass_for_that_me
             seeds: vec![address(0)],
             replaced_grace: world.settings.replaced_grace,
             silence_limit: None,
+            waits_for_voters: false,
             assurance: Assurance::None,
             shown_elsewhere: None,
             former_member: None,

@@ -230,6 +230,29 @@ fn a_leader_that_returns_on_an_old_or_empty_disk_shows_its_last_claim() {
     }
 }
 
+/// Its one peer has not saved the claim, and has all that most voters have applied.
+#[test]
+fn a_leader_that_returns_on_an_old_disk_beside_one_fresh_peer_shows_its_last_claim() {
+    play_with(5, &without_trust(), |world| {
+        let (first, others) = in_term(world)?;
+        let (image, peer) = (world.disk(first).clone(), others[0]);
+        let cut = world.isolate(&[peer]);
+        lose_leader_after_a_claim(world, first, &others[1..])?;
+        let shown = world.last_claim_on(first);
+        world.restore(first, image, Restore::Undetected);
+        world.loses = Some(is_of_a_term);
+        world.network.heal(cut);
+        world.network.cut([first].into(), others[1..].iter().copied().collect(), true);
+        world.boot(first);
+        world.run(10 * SECOND)?;
+        assert!(!world.answers(first), "it lacks a claim that it has acknowledged");
+        world.loses = None;
+        world.just_until(|world| world.answers(first))?;
+        assert_eq!(world.last_claim_on(first), shown);
+        Ok(())
+    });
+}
+
 #[test]
 fn voters_that_all_boot_decide_on_their_saved_claims_before_they_answer() {
     play_with(5, &without_trust(), |world| {

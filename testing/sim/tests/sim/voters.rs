@@ -4,6 +4,7 @@ use meshrow_core::consensus::Refusal;
 use meshrow_core::control::Decree;
 use meshrow_core::ids::{MILLI, SECOND};
 use meshrow_core::wire::{Envelope, Message};
+use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Delete, Upsert};
 use meshrow_sim::world::{Restore, Settings, World};
 
@@ -244,14 +245,19 @@ fn force_ends_on_a_node_that_was_cut_off_during_a_vote() {
 
 #[test]
 fn a_sole_voter_that_waits_for_voters_goes_on_once_its_newcomer_says_that_it_never_started() {
-    play_with(1, &Settings::default(), |world| {
+    stop_a_sole_voter_after_an_admission(true, World::crash);
+    stop_a_sole_voter_after_an_admission(false, World::reboot);
+}
+
+fn stop_a_sole_voter_after_an_admission(waits_for_voters: bool, fate: fn(&mut World, Host)) {
+    play_with(1, &Settings { waits_for_voters, ..Settings::default() }, |world| {
         let newcomer = world.add_host();
         world.boot(newcomer);
         let member = world.disk(newcomer).member;
         world.just_until(|world| world.disk(0).fleet_state.member(member).is_some())?;
         world.crash(newcomer);
         world.run(SECOND)?;
-        world.reboot(0);
+        fate(world, 0);
         assert!(!world.disk(newcomer).fleet_state.has_started(member));
         world.boot(0);
         world.run(20 * SECOND)?;

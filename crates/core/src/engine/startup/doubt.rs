@@ -1,8 +1,8 @@
 //! Whom a member must hear from before it writes its start, if its disk may be an old image.
 //!
 //! A [voucher](super::vouchers) can itself be behind. So after a boot the node first catches up with
-//! enough voters that are running, with all voters, or with a peer that is fresh. A disk that is known to be old waits until it
-//! has what it lost, or has itself heard enough voters.
+//! enough voters that are sound, with all voters, or with a peer that is fresh. A disk that is known to be old waits until it
+//! has what it lost, or has itself heard enough voters. With `wait_for_voters`, every start must hear enough voters.
 
 use super::gate::ALONE;
 use super::vouchers::{Group, addresses};
@@ -15,6 +15,13 @@ use crate::replica::trust::DiskTrust;
 
 /// How long the rest of its region and of the voters have to show that they hold more.
 const PATIENCE: Micros = 3 * SECOND;
+
+/// Whether most of the `seats` may have held a write that none of those `heard` has. That is so if the silent ones
+/// make a majority with those that may be images. Any that is `doubted` may be, as long as they are fewer than half.
+pub(super) fn may_miss_a_write(seats: usize, heard: usize, doubted: usize) -> bool {
+    let images = doubted.min((seats - majority(seats)).max(1));
+    seats + images >= heard + majority(seats)
+}
 
 impl Starter<'_> {
     /// `waited` is how long it has been listening for peers.
@@ -39,11 +46,17 @@ impl Starter<'_> {
             return Some(Obstacle::RolledBack);
         }
         let lack = self.lack_of_vouchers();
-        if lack.is_some() || self.node.trust.is_vouched() {
+        if lack.is_some() {
             return lack;
         }
-        if self.lacks_voters_after_boot() {
+        if !self.node.trust.is_vouched() && self.lacks_voters_after_boot() {
             return Some(Obstacle::Unvouched(self.awaited(voters)));
+        }
+        if startup.waits_for_voters && self.lacks_voters() {
+            return Some(Obstacle::Voters(self.awaited(voters)));
+        }
+        if self.node.trust.is_vouched() {
+            return None;
         }
         let slow = self.silent([self.region(), voters].concat());
         if !slow.is_empty() && waited < PATIENCE {
@@ -76,7 +89,8 @@ impl Starter<'_> {
                 .as_ref()
                 .is_some_and(|it| it.has_heard_original(id, &self.node.durable))
         };
-        voters.iter().map(|it| it.0).filter(|id| is_full_house || is_original(*id)).collect()
+        let counts = |id: &_| is_full_house || is_original(*id) || self.is_sound(*id);
+        voters.iter().map(|it| it.0).filter(counts).collect()
     }
 
     /// Names the voters whose word does not count yet.
@@ -97,26 +111,37 @@ impl Starter<'_> {
         self.node.reboot.is_some() && self.lacks_voters()
     }
 
-    /// Whether most voters may have held a write that it still lacks. That is so if the silent ones make a majority
-    /// with those that may be images. Any that is starting may be, as long as they are fewer than half.
+    /// Whether most voters may have held a write that it still lacks. Its own seat never counts.
     fn lacks_voters(&self) -> bool {
         let (seats, others) = (self.node.durable.voters(), self.other_voters());
         let heard = self.reliably_heard(&others);
         // A sole voter has only the other members to go by.
         let count = if seats == [self.node.member] { 1 + others.len() } else { seats.len() };
         let own = usize::from(seats.contains(&self.node.member));
-        let starting = own + heard.iter().filter(|id| !self.runs(**id)).count();
-        let images = starting.min((count - majority(count)).max(1));
-        heard.len() < others.len() && count + images >= own + heard.len() + majority(count)
+        let unsound = heard.iter().filter(|id| !self.is_sound(**id)).count();
+        let doubted = if self.has_only_restarted() { own.max(unsound) } else { own + unsound };
+        heard.len() < others.len() && may_miss_a_write(count, own + heard.len(), doubted)
     }
 
-    fn runs(&self, id: MemberId) -> bool {
-        self.startup.gate.as_ref().is_some_and(|it| it.is_running(id))
+    /// If its own process has only restarted too, a peer counts at any address. Otherwise two that have moved would
+    /// each wait for the other to serve.
+    fn is_sound(&self, id: MemberId) -> bool {
+        let (gate, anywhere) = (self.startup.gate.as_ref(), self.has_only_restarted());
+        gate.is_some_and(|it| it.has_heard_sound(id, &self.node.durable, anywhere))
+    }
+
+    fn has_only_restarted(&self) -> bool {
+        self.startup.moved.is_assured
+            && self.startup.shown_elsewhere.is_none()
+            && self.node.trust.is_vouched()
     }
 
     /// Whether it may have to wait for particular members.
     fn needs_witnesses(&self) -> bool {
-        !self.node.trust.is_vouched() || self.startup.shown_elsewhere.is_some()
+        let startup = &self.startup;
+        !self.node.trust.is_vouched()
+            || startup.waits_for_voters
+            || startup.shown_elsewhere.is_some()
     }
 
     /// Those of them that have yet to answer.

@@ -83,6 +83,8 @@ struct Target {
     goal: VersionVector,
     latest: VersionVector,
     is_witness: bool,
+    /// See [`Reply::has_booted`].
+    has_booted: Option<bool>,
     /// See [`Reply::lacks`].
     lacks: Option<u64>,
     /// Whether what it holds of frozen origins is left for later.
@@ -241,6 +243,7 @@ impl Gate {
                 target.goal.lower_to(summary);
                 (target.latest, target.asked_at) = (summary.clone(), None);
                 target.lacks = reply.lacks;
+                target.has_booted = target.has_booted.max(reply.has_booted);
             }
             None if is_full && !is_witness => {}
             known => {
@@ -249,6 +252,7 @@ impl Gate {
                     goal: summary.clone(),
                     latest: summary.clone(),
                     is_witness: is_witness || known.as_ref().is_some_and(|it| it.is_witness),
+                    has_booted: reply.has_booted.max(known.as_ref().and_then(|it| it.has_booted)),
                     lacks: reply.lacks.or(known.and_then(|it| it.lacks)),
                     skips_frozen: summary.standing == Standing::Starting,
                     first_at: now,
@@ -279,6 +283,15 @@ impl Gate {
         self.targets.iter().filter(|(_, it)| ids.contains(&Some(it.member))).any(|(at, it)| {
             it.latest.standing == Standing::Ready
                 || held.is_home_of(member, *at) && !held.has_moved(it.member)
+        })
+    }
+
+    /// Whether a member has answered from a disk that is no image, since it runs, or only its process has restarted.
+    /// A clone with its machine's memory says the latter too, so that counts only at home, unless `anywhere`.
+    pub fn has_heard_sound(&self, member: MemberId, held: &FleetState, anywhere: bool) -> bool {
+        self.targets.iter().filter(|(_, it)| it.member == member).any(|(at, it)| {
+            let is_placed = anywhere || held.is_home_of(member, *at) && !held.has_moved(member);
+            it.latest.standing == Standing::Ready || it.has_booted == Some(false) && is_placed
         })
     }
 

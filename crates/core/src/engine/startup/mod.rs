@@ -57,6 +57,7 @@ pub struct Startup {
     mark: Option<Mark>,
     /// The mark of what the node served as another member, if this disk lacked some of that.
     shown_elsewhere: Option<Mark>,
+    waits_for_voters: bool,
     vouchers: Vouchers,
     claims: Claims,
     tenants: Tenants,
@@ -115,6 +116,7 @@ impl Startup {
             came_as_image: boot.saved_trust() == DiskTrust::Image,
             mark: if let Assurance::Mark(mark) = assurance { Some(mark.clone()) } else { None },
             shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(fleet_state)),
+            waits_for_voters: boot.waits_for_voters && !matches!(assurance, Assurance::Operator(_)),
             vouchers: Vouchers::default(),
             tenants: Tenants::new(),
             is_member,
@@ -185,6 +187,7 @@ mod tests {
                 seeds: Vec::new(),
                 replaced_grace: 0,
                 silence_limit: None,
+                waits_for_voters: false,
                 assurance: Assurance::Operator(None),
                 shown_elsewhere: None,
                 former_member: None,

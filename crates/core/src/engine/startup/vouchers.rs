@@ -159,7 +159,9 @@ impl Starter<'_> {
 
     /// Names the silent voters, unless it has all the vouchers that it needs to serve.
     pub(super) fn lack_of_vouchers(&self) -> Option<Obstacle> {
-        (!self.node.trust.is_vouched() && !self.earned_trust().is_vouched())
+        let needed =
+            if self.startup.waits_for_voters { DiskTrust::Proven } else { DiskTrust::Vouched };
+        (self.node.trust < needed && self.earned_trust() < needed)
             .then(|| Obstacle::Unvouched(self.silent(self.other_voters())))
     }
 

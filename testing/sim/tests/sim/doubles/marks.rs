@@ -89,15 +89,48 @@ fn a_directory_that_is_put_back_waits_for_what_its_node_showed_on_another() {
     }
 }
 
-fn play_without_boots(size: usize, history: impl Fn(&mut World) -> Outcome) {
-    let settings = Settings { reboots: 0, seeds: size + 1, ..Settings::default() };
+fn play_waiting_for_voters(size: usize, history: impl Fn(&mut World) -> Outcome) {
+    let settings =
+        Settings { waits_for_voters: true, reboots: 0, seeds: size + 1, ..Settings::default() };
     play_with(size, &settings, |world| world.run(30 * SECOND).and_then(|()| history(world)));
+}
+
+#[test]
+fn a_node_that_waits_for_voters_and_restarts_cut_off_answers_only_after_the_heal() {
+    for (size, side) in [(2, &[0][..]), (2, &[1]), (3, &[2]), (5, &[3, 4]), (9, &[6, 7, 8])] {
+        play_waiting_for_voters(size, |world| {
+            let other = usize::from(side[0] == 0);
+            world.commit(other, Upsert(1, 7))?;
+            world.run(SECOND)?;
+            let cut = world.isolate(side);
+            world.commit(other, Delete(1, 7))?;
+            side.iter().for_each(|it| world.kill(*it));
+            side.iter().for_each(|it| world.boot(*it));
+            world.run(20 * SECOND)?;
+            assert!(!side.iter().any(|it| world.answers(*it)), "it shows a deleted row");
+            world.network.heal(cut);
+            world.just_until(|world| world.answers(side[0]))?;
+            assert!(!world.holders(7).contains(&side[0]));
+            Ok(())
+        });
+    }
+}
+
+/// The voter that restarts could otherwise be a second image, and each would wait for the other.
+#[test]
+fn voters_that_wait_for_voters_serve_beside_a_dead_one_if_only_one_has_booted() {
+    play_waiting_for_voters(5, |world| {
+        world.hosts().for_each(|host| world.kill(host));
+        world.reboot(3);
+        (0..4).for_each(|host| world.boot(host));
+        world.until("answering", |world| (0..4).all(|it| world.answers(it)))
+    });
 }
 
 #[test]
 fn voters_that_restart_at_new_addresses_do_not_wait_for_each_other() {
     for (size, running, moving) in [(5, 4, 2), (7, 5, 2), (7, 5, 3), (7, 6, 3)] {
-        play_without_boots(size, |world| {
+        play_waiting_for_voters(size, |world| {
             world.hosts().for_each(|host| world.kill(host));
             let mut hosts = Vec::from_iter(0..running);
             for host in &mut hosts[running - moving..] {
@@ -110,6 +143,20 @@ fn voters_that_restart_at_new_addresses_do_not_wait_for_each_other() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_restarted_node_that_waits_for_voters_counts_no_clone_without_a_mark() {
+    play_waiting_for_voters(5, |world| {
+        let (copy, clone) = (world.disk(1).clone(), world.add_host());
+        world.restore(clone, copy, Restore::Undetected);
+        world.isolate(&[0, 1]);
+        world.kill(4);
+        [4, clone].into_iter().for_each(|it| world.boot(it));
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(4), "it takes a clone for a voter");
+        Ok(())
+    });
 }
 
 /// The voter needs the other to recover its votes, and the other needs a decree to move.

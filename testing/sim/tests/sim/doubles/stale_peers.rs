@@ -405,3 +405,37 @@ fn a_power_cut_before_a_voter_has_started_costs_no_operator_if_its_machine_retur
         });
     }
 }
+
+/// It is admitted, and cut off before it has heard the voters. Most of them then confirm a delete.
+#[test]
+fn an_empty_node_does_not_take_images_that_are_starting_for_most_voters() {
+    play(8, |world| {
+        let (voters, others) = by_seat(world);
+        let (restored, holder, stale, new) = (&voters[..3], voters[3], &voters[4..], others[0]);
+        let images = Vec::from_iter(restored.iter().map(|it| (*it, world.disk(*it).clone())));
+        world.wipe(new);
+        world.boot(new);
+        let member = world.disk(new).member;
+        world.just_until(|world| {
+            voters.iter().any(|it| world.disk(*it).fleet_state.admitted(member).is_some())
+        })?;
+        let alone = world.isolate(&[new]);
+        world.run(10 * SECOND)?;
+        assert!(!world.answers(new));
+        let cut = world.isolate(stale);
+        assert!(world.commit_strict(holder, Delete(1, 7))?);
+        for (host, image) in images {
+            world.restore(host, image, Restore::Undetected);
+            world.reboot(host);
+        }
+        world.isolate(&[holder]);
+        [cut, alone].into_iter().for_each(|it| world.network.heal(it));
+        restored.iter().for_each(|it| world.boot(*it));
+        world.run(20 * SECOND)?;
+        assert!(!world.answers(new), "it shows a deleted row");
+        world.network.heal_all();
+        world.until("answering", |world| world.answers(new))?;
+        assert!(!world.holders(7).contains(&new));
+        Ok(())
+    });
+}

@@ -138,6 +138,20 @@ fn a_start_that_no_voucher_holds_lets_neither_that_run_serve_nor_the_next() {
 }
 
 #[test]
+fn a_node_that_waits_for_voters_serves_only_once_it_is_proven() {
+    play_with(5, &Settings { waits_for_voters: true, ..settings() }, |world| {
+        world.run(30 * SECOND)?;
+        cut_power(world);
+        (0..4).for_each(|host| world.boot(host));
+        world.run(20 * SECOND)?;
+        assert!(!(0..4).any(|host| world.answers(host)));
+        start_all(world, &[0, 1, 2, 3, 4])?;
+        assert!(world.hosts().all(|host| trust(world, host).is_proven()));
+        Ok(())
+    });
+}
+
+#[test]
 fn four_voters_of_five_wait_after_a_power_cut_and_are_proven_once_the_fifth_is_back() {
     play_with(5, &settings(), |world| {
         world.run(30 * SECOND)?;

@@ -2,11 +2,12 @@
 //!
 //! Its machine may have served clients before its disk was emptied, and must not show them older
 //! rows now. So once a decree has admitted it, it catches up with its *witnesses*: a majority of
-//! the voters, and the peers of its region.
+//! the voters, and the peers of its region. It needs more voters if some are starting, since those may be images.
 
 use super::{Gate, Obstacle, Passage};
 use crate::consensus::majority;
 use crate::engine::node::MAX_NEIGHBOURS;
+use crate::engine::startup::doubt::may_miss_a_write;
 use crate::fleet_state::{FleetState, Member};
 use crate::ids::{Address, MemberId, Micros, SECOND};
 
@@ -38,21 +39,38 @@ impl Gate {
         held.admits_run(self.me.member, self.me.origin)
     }
 
-    /// The witnesses that have yet to answer.
+    /// The witnesses that have yet to answer, or whose word would be enough if they ran.
     pub fn unheard_by_newcomer(&self, held: &FleetState) -> Vec<Address> {
         let asks = self.is_admitted(held);
         let all = self.voters(held).chain(self.neighbours(held));
         let unheard = all.take_while(|_| asks).filter(|it| !self.has_testified(it, held));
-        unheard.map(|(_, member)| member.member_info.address).collect()
+        let starting =
+            self.starting_witnesses(held).filter(|_| self.short_of_voters(held).is_some());
+        unheard.chain(starting).map(|(_, member)| member.member_info.address).collect()
     }
 
-    /// Names the silent voters, unless a majority has answered. A seat that it has inherited does
-    /// not count.
+    /// Names the silent voters, unless enough have answered. A seat that it has inherited counts as an image's.
     fn short_of_voters(&self, held: &FleetState) -> Option<Obstacle> {
         let (heard, silent): (Vec<_>, Vec<_>) =
             self.voters(held).partition(|it| self.has_testified(it, held));
+        let own = usize::from(held.voters().contains(&self.me.member));
+        let doubted = own + self.starting_witnesses(held).count();
+        // A seat whose member has never started has held nothing.
+        let spoken_for = held.voters().len() - silent.len();
+        let may_miss =
+            !silent.is_empty() && may_miss_a_write(held.voters().len(), spoken_for, doubted);
         let names = silent.into_iter().map(|(_, member)| member.member_info.name.clone());
-        (heard.len() < self.voters_needed(held)).then(|| Obstacle::Voters(names.collect()))
+        (heard.len() < self.voters_needed(held) || may_miss)
+            .then(|| Obstacle::Voters(names.collect()))
+    }
+
+    /// The voters that have testified from disks that may be images.
+    fn starting_witnesses<'a>(
+        &self,
+        held: &'a FleetState,
+    ) -> impl Iterator<Item = (MemberId, &'a Member)> {
+        let is_doubted = move |id| !self.has_heard_sound(id, held, false);
+        self.voters(held).filter(move |(id, _)| self.witness_for(*id, held).is_some_and(is_doubted))
     }
 
     pub(super) fn voters_needed(&self, held: &FleetState) -> usize {

@@ -10,8 +10,13 @@ force. After the heal both stranded the write. Without the reboot they rejoined 
 **Fix.** Such a run is a branch only if the disk lacks the donor's last transaction of that member, if a seal has closed the member, or if the member's last run has not
 reported that it holds every write up to the donor's prune point. A moved directory is already judged by that report when its peers pull from it.
 
-**What is left.** A run reports as soon as it has started. If a retired member's last run ended in between, nothing shows that it knew of the pruned deletes, and
-the disk still strands its writes rather than risk reviving a row.
+**A start without its report.** A start voids its member's reports, so [it is synced with a new one](retired_before_first_report.md). That covers the disk's own member only. A peer can lose power between the two, and then
+holds that member's earlier run with no proof. If the peer was the last holder of a strict write, it stranded that. Six earlier tries did not show this. Both transactions travel in one frame, so a cut does not part them.
+
+From format 4 each run also records what it had heard before its first row, which no later start voids. That now counts as proof too.
+
+**A wrong guess.** It seemed enough that a run follows its member's last known transaction, and so the report on which the seal rests. But an image can fetch its own lost transactions without the deletes.
 
 **Tests.** `holders::a_strict_write_survives_on_a_retired_disk_that_rebooted_while_it_was_cut_off` fails without the fix.
 `holders::a_retired_image_from_before_a_delete_does_not_rejoin_with_its_update` guards the other side. Both are in the simulator's suite.
+`holders::a_strict_write_survives_on_a_retired_disk_that_got_only_the_start_of_a_peers_last_run` fails without the second fix.

@@ -26,6 +26,11 @@ impl Outset {
 }
 
 impl Origin {
+    /// Whether it had every write up to `point` before it wrote a row.
+    pub(super) fn began_with(&self, point: Micros) -> bool {
+        self.outset.is_some_and(|it| it.heard >= point)
+    }
+
     pub(super) fn note_heard(&mut self, heard: Micros) {
         if let (false, Some(outset)) = (self.has_rows(), &mut self.outset) {
             outset.heard = outset.heard.max(heard);

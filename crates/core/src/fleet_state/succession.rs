@@ -128,8 +128,7 @@ impl FleetState {
                     donor.members.get(&member).is_some_and(|it| it.started > Some(start));
                 // A retired member may simply have rebooted while it was cut off.
                 let is_stale = donor.is_retired(member)
-                    && (donor.is_sealed_away(member)
-                        || held.has_rows() && !self.has_heard(member, donor.prune_point()));
+                    && (donor.is_sealed_away(member) || self.may_revive(held, donor.prune_point()));
                 is_apart || is_overtaken || is_stale
             })
     }
@@ -156,14 +155,14 @@ impl FleetState {
             && donor.decree_digest(self.decree_number()) == Some(self.latest_digest())
     }
 
-    /// Whether a member's last run has reported that it holds every write up to `point`. A run of a
-    /// rolled-back disk may not have known of deletes whose tombstones are gone, so its rows need
-    /// that.
-    fn has_heard(&self, member: MemberId, point: Micros) -> bool {
-        self.members.get(&member).map_or(0, |it| it.report().heard) >= point
+    /// Whether a run may have written rows without knowing of the deletes up to `point`, as one of a rolled-back
+    /// disk may. Its own first report rules that out, and so does the last of its member.
+    fn may_revive(&self, run: &Origin, point: Micros) -> bool {
+        let heard = self.members.get(&run.member).map_or(0, |it| it.report().heard);
+        run.has_rows() && !run.began_with(point) && heard < point
     }
 
-    /// A start voids its member's reports, which alone show that earlier runs' rows can revive nothing.
+    /// A start voids its member's reports, which may alone show that earlier runs' rows can revive nothing.
     /// So this one is synced with the start, and says no more than that.
     pub fn report_with_start(&self) -> Option<Report> {
         let is_needed = self.origins.iter().any(|(id, held)| held.has_rows() && self.is_ended(*id));
@@ -261,8 +260,7 @@ impl FleetState {
                     && line.windows(2).all(|pair| pair[0].0.leads_to(pair[1].0))
                     && (!has_new_run || version <= first.version);
             let mut new_runs = line.iter().skip(usize::from(known.is_some()));
-            let may_revive = new_runs.any(|(held, _)| held.has_rows())
-                && !self.has_heard(member, self.prune_point());
+            let may_revive = new_runs.any(|(held, _)| self.may_revive(held, self.prune_point()));
             match (is_in_line, self.is_retired(member), has_new_run) {
                 (false, ..) => Hindrance::Branch,
                 (_, true, _) if may_revive => Hindrance::Branch,

@@ -341,6 +341,48 @@ fn a_strict_write_survives_on_a_retired_disk_whose_last_run_never_reported() {
     }
 }
 
+/// n4 is the last holder of a strict write. It has a run of n5 with rows, and the next start without its report.
+#[test]
+fn a_strict_write_survives_on_a_retired_disk_that_got_only_the_start_of_a_peers_last_run() {
+    for (author, pause) in [(5, 0), (5, SECOND), (4, 0)] {
+        play(7, |world| {
+            world.commit(0, Upsert(1, 1))?;
+            world.prune(0)?;
+            world.run(10 * SECOND)?;
+            let (cut, peer) = (world.isolate(&[4, 5, 6]), world.disk(5).member);
+            assert!(world.commit_strict(author, Upsert(1, 7))?);
+            world.kill(6);
+            world.kill(5);
+            world.boot(5);
+            world.just_until(|world| world.answers(5))?;
+            world.run(pause)?;
+            world.commit(5, Upsert(1, 8))?;
+            world.run(SECOND)?;
+            let record = |world: &World, host| world.disk(host).fleet_state.member(peer).cloned();
+            let start = |world: &World, host| record(world, host).unwrap().started.unwrap();
+            let before = start(world, 5);
+            world.kill(5);
+            world.boot(5);
+            world.just_until(|world| start(world, 5) != before)?;
+            // As if n4 lost power between the two.
+            let origin = start(world, 5).origin;
+            let time = world.disk(5).fleet_state.origins()[&origin].time;
+            world.machines[4].unappliable = Some(HlcTimestamp { time, origin });
+            world.just_until(|world| start(world, 4) != before)?;
+            (4..7).for_each(|host| world.kill(host));
+            world.machines[4].unappliable = None;
+            assert_eq!(record(world, 4).unwrap().report().heard, 0, "the report has come too");
+            for host in [4, 5] {
+                world.must_retire(0, world.disk(host).member)?;
+            }
+            (5..7).for_each(|host| drop(world.destroy(host)));
+            world.network.heal(cut);
+            world.boot(4);
+            assert_everywhere(world, 7)
+        });
+    }
+}
+
 #[test]
 fn a_retired_image_from_before_a_delete_does_not_rejoin_with_its_update() {
     play(7, |world| {

@@ -16,6 +16,10 @@ The peer compares those with its own, and both then report the fork. Keeping mor
 
 **Third fix.** A fork without force still went unnoticed at that distance. From format 6, a peer whose decrees a node cannot check counts as forked, and the node takes none of its decrees, summaries or snapshots. That also covers a side that had passed only seals when the two parted.
 
-No ledger of bounded size can tell every such fork. A side may have parted at any decree and stopped there, so the other must be able to check each one. So a member that was merely away for 16,384 landmarks must be retired by force, and its unsent writes are stranded. They can be replayed, which is better than a silent merge. A ledger without a bound would in time outgrow the frame that offers a snapshot.
+No ledger of bounded size can tell every such fork. A side may have parted at any decree and stopped there, so the other must be able to check each one. So a member that was merely away for 16,384 landmarks had to be retired by force, and its unsent writes were stranded. They can be replayed, which is better than a silent merge. A ledger without a bound would in time outgrow the frame that offers a snapshot.
 
-**Tests.** `forks::both_sides_report_a_fork_and_stay_apart_though_one_is_over_256_decrees_ahead` in the simulator, and `landmarks` among the ledger's, where `a_fork_by_force_shows_however_far_ahead_a_side_is_and_though_it_has_used_force_since` shows the second fix. `a_side_that_has_forgotten_where_they_parted_still_takes_nothing_of_the_other` shows the third. `known_issue_that_a_member_which_has_only_missed_many_decrees_counts_as_forked` shows what is open. A ledger on disk, sent in pages, would need no bound.
+**Fourth fix.** Seals wait for a member that is away, so its decrees most likely end near the last seal. From format 7 the ledger also keeps 4,096 landmarks from there, of which up to 1,024 come before that seal. Such a member is then told from a fork at any distance. It costs 50 KB, and only once pruning has stood still for about 16,000 landmarks.
+
+**What is open.** A member that goes away when the fleet has already passed over 3,000 landmarks without a seal, and then misses 16,384 more, still counts as forked. Keeping landmarks for each member would need their positions in the decrees, since every node must keep the same ones.
+
+**Tests.** `forks::both_sides_report_a_fork_and_stay_apart_though_one_is_over_256_decrees_ahead` in the simulator, and `landmarks` among the ledger's, where `a_fork_by_force_shows_however_far_ahead_a_side_is_and_though_it_has_used_force_since` shows the second fix. `a_side_that_has_forgotten_where_they_parted_still_takes_nothing_of_the_other` shows the third, and `a_member_that_is_away_is_told_from_a_fork_however_many_decrees_it_misses` the fourth. `known_issue_that_a_member_which_has_only_missed_many_decrees_counts_as_forked` shows what is open. A ledger on disk, sent in pages, would need no bound.

@@ -13,8 +13,13 @@ use crate::control::Decree;
 use crate::ids::MemberId;
 
 pub(super) const LANDMARKS: usize = 16_384;
+/// From format 7, so many older ones are kept from around the last seal. Seals wait for a member that is away, so
+/// that is where its decrees most likely end.
+pub(super) const AROUND_SEAL: usize = 4096;
+/// So many of those come before the seal.
+const BEFORE_SEAL: usize = 1024;
 
-/// The latest ones by their numbers, with none left out between.
+/// By their numbers. Any that are left out between two follow one that is [`UNKNOWN`].
 pub(super) type Landmarks = BTreeMap<u64, Landmark>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,10 +62,25 @@ impl FleetState {
     pub(super) fn note_landmark(&mut self, decree: &Decree) {
         let Some(own) = own_digest(decree).filter(|_| self.has_landmarks()) else { return };
         let landmark = Landmark { line: self.latest_digest() as u32, own };
+        self.decreed.landmarks.insert(self.decreed.number, landmark);
+        if self.decreed.landmarks.len() > LANDMARKS {
+            self.forget_landmarks();
+        }
+    }
+
+    fn forget_landmarks(&mut self) {
+        let mut before = self.decreed.landmarks.range(..self.decreed.seal_number).map(|it| *it.0);
+        let last_spare =
+            if self.has_format_7() { before.nth_back(BEFORE_SEAL) } else { Some(u64::MAX) };
         let landmarks = &mut self.decreed.landmarks;
-        landmarks.insert(self.decreed.number, landmark);
-        if landmarks.len() > LANDMARKS {
+        while landmarks.len() > LANDMARKS && landmarks.keys().next().copied() <= last_spare {
             landmarks.pop_first();
+        }
+        if landmarks.len() > LANDMARKS + AROUND_SEAL {
+            let mut rest = landmarks.iter_mut().skip(AROUND_SEAL - 1);
+            let ((_, edge), (&next, _)) = rest.next().zip(rest.next()).expect("there are more");
+            edge.own = UNKNOWN;
+            landmarks.remove(&next);
         }
     }
 
@@ -93,8 +113,7 @@ impl FleetState {
 
     /// Whether a decree of this number may have been a landmark that has since made room for others.
     pub(super) fn has_forgotten_landmark(&self, number: u64) -> bool {
-        let landmarks = &self.decreed.landmarks;
-        landmarks.len() == LANDMARKS && landmarks.range(..=number).next().is_none()
+        self.decreed.landmarks.len() >= LANDMARKS && self.last_landmark(number).is_none()
     }
 
     /// Whether this node has passed a decree of that number, and remembers nothing to compare another's

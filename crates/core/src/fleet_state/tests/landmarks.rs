@@ -1,7 +1,7 @@
 //! Two lines of decrees, long after they parted.
 
 use super::*;
-use crate::fleet_state::landmarks::LANDMARKS;
+use crate::fleet_state::landmarks::{AROUND_SEAL, LANDMARKS};
 use crate::token::Token;
 
 fn change_schema(node: &mut Node, change: &'static str) {
@@ -12,6 +12,11 @@ fn pass_decrees(node: &mut Node, count: usize) {
     (0..count).for_each(|_| node.decree(Decree::Voters(node.fleet_state.voters().to_vec())));
 }
 
+/// What follows is no longer kept for being near the last seal.
+fn leave_the_seal_behind(node: &mut Node) {
+    pass_decrees(node, AROUND_SEAL);
+}
+
 fn encoded(fleet_state: &FleetState) -> Vec<u8> {
     postcard::to_stdvec(fleet_state).unwrap()
 }
@@ -19,6 +24,7 @@ fn encoded(fleet_state: &FleetState) -> Vec<u8> {
 #[test]
 fn the_token_of_a_forgotten_schema_change_never_passes_for_another_of_its_number() {
     let [mut image] = fleet();
+    leave_the_seal_behind(&mut image);
     image.write(&[]);
     let [forgotten, mut kept] = ["a", "b"].map(|change| {
         let mut node = image.clone();
@@ -47,6 +53,7 @@ fn neither_side_of_a_fork_takes_the_others_decrees_or_snapshot_however_far_ahead
         let mut nodes = fleet::<3>();
         let ids = nodes.each_ref().map(|node| node.id);
         nodes[0].decree(Decree::Voters(ids.into()));
+        leave_the_seal_behind(&mut nodes[0]);
         share(&mut nodes);
         let [mut ahead, lagging, mut behind] = nodes;
         match is_forced {
@@ -114,6 +121,7 @@ fn a_write_that_follows_a_forced_decree_does_not_reach_the_other_side() {
 #[test]
 fn a_side_that_has_forgotten_where_they_parted_still_takes_nothing_of_the_other() {
     let [mut ahead] = fleet();
+    leave_the_seal_behind(&mut ahead);
     let mut behind = ahead.clone();
     change_schema(&mut behind, "a");
     change_schema(&mut ahead, "b");
@@ -129,8 +137,31 @@ fn a_side_that_has_forgotten_where_they_parted_still_takes_nothing_of_the_other(
 }
 
 #[test]
+fn a_member_that_is_away_is_told_from_a_fork_however_many_decrees_it_misses() {
+    let mut nodes = fleet::<1>();
+    pass_decrees(&mut nodes[0], LANDMARKS + 2 * AROUND_SEAL);
+    let early = nodes[0].clone();
+    pass_decrees(&mut nodes[0], 10);
+    nodes[0].write(&[]);
+    seal(&mut nodes);
+    change_schema(&mut nodes[0], "a");
+    assert_eq!(nodes[0].fleet_state.decreed.landmarks.len(), LANDMARKS);
+    let (late, mut forked) = (nodes[0].clone(), nodes[0].clone());
+    change_schema(&mut forked, "b");
+    pass_decrees(&mut nodes[0], LANDMARKS + 2 * AROUND_SEAL);
+    let ahead: FleetState = postcard::from_bytes(&encoded(&nodes[0].fleet_state)).unwrap();
+    assert_eq!(ahead.decreed.landmarks.len(), LANDMARKS + AROUND_SEAL);
+    for away in [early, late] {
+        assert!(matches!(away.fleet_state.plan_install(&ahead, away.id, false), Install::Merge(_)));
+    }
+    assert!(ahead.has_forked(&forked.fleet_state));
+}
+
+/// Another member's absence had long held up the seals when this one went away.
+#[test]
 fn known_issue_that_a_member_which_has_only_missed_many_decrees_counts_as_forked() {
     let [mut ahead] = fleet();
+    leave_the_seal_behind(&mut ahead);
     change_schema(&mut ahead, "a");
     let away = ahead.fleet_state.clone();
     pass_decrees(&mut ahead, LANDMARKS - 1);

@@ -56,11 +56,24 @@ The rest of a machine's time was idle or spent waiting for its disk, which we di
 
 | Work | The limit, s | Half are done; 90%; the last | Why the last were last |
 |---|---|---|---|
-| All 900 boot | Opening the file, which took 4 at the median and 10 at p90, and two round trips | 15; 16; 59 | The slowest machine, whose nodes took up to 52 s to open their files. 891 were ready and fresh in 28 s. No node was ready before 15.3 s, which is not traced |
+| All 900 boot | Opening the file, which took 4 at the median and 10 at p90, and two round trips | 15; 16; 59 | The slowest machine, whose nodes took up to 52 s to open their files. 891 were ready and fresh in 28 s. No node was ready before 15.3 s, since [all waited for the slowest voter](#why-no-node-was-ready-sooner) |
 | 45 restart | About 1 | 3; 11; 14 | Not traced |
 | A region returns | 1.5 | 15.5; not recorded; 20 | Computing. Its two machines were 81 to 90% busy, and its nodes named their own core as the cause |
 | A third returns | 1 | 10; not recorded; 58 | Slower machines. Of the eleven nodes that were behind after 30 s, ten had hosts that took 34 to 61% |
 | Fifty join | 6 | 13; not recorded; 50 | Most took 4 s to find a donor, 5 to 7 to fetch and 0.5 to install. The slow ones fetched for 13 to 30 s |
+
+## Why no node was ready sooner
+
+The power failed while voters held a claim that they had saved and not applied. [A booted node waits for such claims](bugs/booted_node_lacks_saved_claims.md), and only the end of the term decides them. After a boot of all, that needs every acceptor. The logs of the first boot give these times, in seconds from the start:
+
+| Step | The first; half; 90% of the nodes |
+|---|---|
+| The file is open | 0.5; 4.0; 9.0 |
+| The node waits only for the saved claims, as 852 did | 5.8; 11.8; 13.0 |
+| The last of the seven voters has come that far | 12.1 |
+| The term has ended, and the node is ready | 15.3; 15.4; 15.5 |
+
+So 12 s went on the slowest voter, and 3 s on recovering its votes and ending the term. Meanwhile four voters dropped frames because their queues were full: they sent 86 to 321 MB each. The wait itself is needed, since any voter may be the last to hold a confirmed claim. What could be gained is in the voters' load, which we have not reduced.
 
 ## Forming the fleet
 

@@ -165,6 +165,8 @@ impl Starter<'_> {
                 self.startup.vouchers.owed = held(true);
                 self.startup.claims.await_movers(held(false));
             }
+            self.startup.questions.began_with_voters =
+                gate.has_heard_a_voter_of_many(&self.node.durable);
             self.save_trust();
             self.announce_start(now);
         }

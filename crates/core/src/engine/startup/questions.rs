@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use super::Starter;
+use crate::engine::State;
 use crate::ids::{Address, MILLI, Micros, SECOND};
 use crate::wire::{Purpose, VersionVector};
 
@@ -32,6 +33,8 @@ pub struct Questions {
     turn: usize,
     /// The most origins that a vector has had.
     origins: usize,
+    /// Whether the fleet is large, and a voter had answered by the time of the start.
+    pub began_with_voters: bool,
 }
 
 #[derive(Debug)]
@@ -208,12 +211,13 @@ impl Starter<'_> {
     fn strangers(&mut self, now: Micros, neighbour: Option<Address>) -> Vec<Address> {
         self.node.refresh_nearest(now);
         let (node, gate) = (&mut *self.node, self.startup.gate.as_ref());
+        let still_is = self.startup.questions.began_with_voters && node.state == State::Announcing;
         let is_led_by_voters = self.startup.is_member
-            && gate.is_some_and(|it| it.has_heard_a_voter_of_many(&node.durable));
+            && gate.map_or(still_is, |it| it.has_heard_a_voter_of_many(&node.durable));
         let mut peers = Vec::from_iter(node.nearest.iter().take(NEAREST_ASKED).copied());
         peers.extend(neighbour);
         if is_led_by_voters {
-            peers.retain(|peer| gate.is_some_and(|it| it.wants_word_of(*peer, None)));
+            peers.retain(|peer| gate.is_none_or(|it| it.wants_word_of(*peer, None)));
         } else if !gate.is_some_and(|it| it.has_enough_opinions()) {
             let members = node.durable.members().map(|(_, it)| it.member_info.address);
             peers.extend(node.rng.choice(Vec::from_iter(members)));

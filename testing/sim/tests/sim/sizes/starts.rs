@@ -50,10 +50,9 @@ fn start_all(world: &mut World) -> Outcome {
     Ok(())
 }
 
-/// At either size, the busiest node's frames differ by a third from one seed to another.
 #[test]
 fn a_boot_of_all_costs_a_node_the_same_at_twice_the_size() -> Outcome {
-    Guard { runs: 4, ..guard() }.check_after(|world| stop_all(world, World::reboot), start_all)
+    guard().check_after(|world| stop_all(world, World::reboot), start_all)
 }
 
 #[test]

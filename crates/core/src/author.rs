@@ -192,6 +192,11 @@ impl Author {
                 deps.push(fleet_state.decree_stamp());
             }
             Control::Chosen(_) => fleet_state.has_format_7().then_some(())?,
+            // Only a fleet state that has the decree of format 7 saves it.
+            Control::Apart(_) => {
+                fleet_state.awaits_members_apart().then_some(())?;
+                deps.push(fleet_state.decree_stamp());
+            }
             Control::Key(key) => {
                 let member = fleet_state.origins().get(&self.origin)?.member;
                 fleet_state.awaits_key(member, *key).then_some(())?;

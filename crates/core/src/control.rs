@@ -77,6 +77,8 @@ pub enum Control {
     /// An operator has chosen one side's rows of this table, so members may have replaced theirs with no
     /// transaction. It ends the change feeds that follow that table. Since format 7.
     Chosen(crate::ids::TableId),
+    /// This member runs on another machine than the author, so the fleet has several clocks. Since format 7.
+    Apart(MemberId),
 }
 
 impl Control {

@@ -55,6 +55,7 @@ impl FleetState {
             Some(Control::Resigns(resigns)) => origin.resigns = *resigns,
             Some(Control::Key(key)) => self.note_key(author, (stamp, *key)),
             Some(Control::Notice { decree }) => self.note_notice(author, (stamp, *decree)),
+            Some(Control::Apart(other)) => self.apart = self.apart.max((stamp, [author, *other])),
             Some(Control::Level(at)) => self.level = self.level.max((stamp, *at)),
             Some(Control::Start { .. }) => {
                 self.claim(txn.deps());

@@ -119,7 +119,7 @@ impl Serialize for FleetState {
                 + 4 * usize::from(self.has_format_4())
                 + 3 * usize::from(self.has_format_5())
                 + usize::from(self.has_format_6())
-                + usize::from(self.has_format_7()),
+                + 2 * usize::from(self.has_format_7()),
         )?;
         parts.serialize_element(&Common(self))?;
         if self.has_landmarks() {
@@ -141,6 +141,7 @@ impl Serialize for FleetState {
         }
         if self.has_format_7() {
             parts.serialize_element(&self.namers)?;
+            parts.serialize_element(&self.apart)?;
         }
         parts.end()
     }
@@ -148,7 +149,7 @@ impl Serialize for FleetState {
 
 impl<'de> Deserialize<'de> for FleetState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(11, Parts)
+        deserializer.deserialize_tuple(12, Parts)
     }
 }
 
@@ -196,6 +197,7 @@ impl<'de> Visitor<'de> for Parts {
         if fleet_state.has_format_7() {
             // Likewise.
             fleet_state.namers = parts.next_element().ok().flatten().unwrap_or_default();
+            fleet_state.apart = parts.next_element().ok().flatten().unwrap_or_default();
         }
         Ok(fleet_state)
     }

@@ -187,6 +187,7 @@ impl FleetState {
         }
         merged.clock = donor.clock.max(self.clock);
         merged.level = donor.level.max(self.level);
+        merged.apart = donor.apart.max(self.apart);
         merged.last_rows = donor.last_rows.max(self.last_rows);
         for (&origin, held) in self.origins.iter().filter(|(origin, _)| !donor.is_closed(**origin))
         {

@@ -14,6 +14,7 @@ mod install;
 mod key_memory;
 mod landmarks;
 mod leaving;
+mod machines;
 mod migration;
 mod moves;
 mod naming;
@@ -206,6 +207,9 @@ pub struct FleetState {
     /// Encoded likewise.
     #[serde(skip)]
     namers: Namers,
+    /// The latest [`Control::Apart`], with its author. Encoded likewise.
+    #[serde(skip)]
+    apart: (HlcTimestamp, [MemberId; 2]),
 }
 
 /// Whether a transaction can be applied now.

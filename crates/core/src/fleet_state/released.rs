@@ -62,6 +62,7 @@ impl From<ReleasedFleetState> for FleetState {
             notices: BTreeMap::new(),
             since_6: Default::default(),
             namers: Default::default(),
+            apart: Default::default(),
             fleet: old.fleet,
             origins: old
                 .origins

@@ -66,6 +66,8 @@ pub struct Clocks {
     pub machine: u32,
     /// That of each peer which has named one in this run.
     machines: BTreeMap<Address, u32>,
+    /// Peers of which one at least was on another machine, by the fleet's record.
+    pub elsewhere: Vec<Address>,
     /// How far peers last found this clock to be ahead, unless it has jumped since.
     error: Option<i64>,
     quarantine_until: Micros,
@@ -144,11 +146,17 @@ impl Clocks {
         };
     }
 
+    /// The peers that have named another machine in this run.
+    pub fn peers_elsewhere(&self) -> impl Iterator<Item = Address> {
+        self.machines.iter().filter(|(_, it)| **it != self.machine).map(|(peer, _)| *peer)
+    }
+
     /// The latest time that at least two machines' clocks have passed, and most of those lately heard.
     /// Stamps would not do, since one fast clock advances them all. Where the fleet seems to have only one
     /// machine, as in a trial, each node counts as one.
     pub fn passed(&self, now: Micros, wall: Micros) -> Option<Micros> {
-        let has_several = self.machines.values().any(|it| *it != self.machine);
+        let has_several = self.peers_elsewhere().next().is_some()
+            || self.elsewhere.iter().any(|it| !self.machines.contains_key(it));
         let (mut times, mut counted) = (vec![wall], vec![self.machine]);
         for (peer, (offset, _)) in self.least.iter().filter(|(_, it)| now < it.1 + LATELY) {
             let machine = self.machines.get(peer).filter(|_| has_several);

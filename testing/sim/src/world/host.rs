@@ -95,6 +95,7 @@ impl World {
         let leading = Leading::default();
         let author = author.following(leading.has_claimed.clone());
         let mut engine = Engine::new(boot, Now { steady: 0, wall: self.wall(host) });
+        engine.set_machine(self.machines[host].boot_id);
         engine.recall_bundles(self.kept_bundles(host, origin));
         engine.recall_doubt(0, self.machines[host].doubt);
         self.machines[host].run = Some(Run {

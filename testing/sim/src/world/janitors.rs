@@ -11,7 +11,7 @@ impl World {
         self.machines[host].run.as_ref().map(|run| run.origin)
     }
 
-    pub(crate) fn outlook(&mut self, host: Host) -> Outlook {
+    pub fn outlook(&mut self, host: Host) -> Outlook {
         let now = self.clocks(host);
         let outlook = self.run_mut(host).engine.outlook(now);
         self.drain(host);

@@ -158,6 +158,8 @@ pub struct Machine {
     pub is_outlaw: bool,
     /// How far its wall clock is ahead.
     pub skew: i64,
+    /// Unless it is zero, hosts with the same one share their hardware, and so their clock.
+    pub boot_id: u32,
     /// The bytes of transactions that its writer gets through in a second, if it is a slow one.
     pub writer_speed: Option<u64>,
     /// A peer's transaction that its writer fails to apply.
@@ -286,6 +288,7 @@ impl World {
             ticket: None,
             is_outlaw: false,
             skew: 0,
+            boot_id: 0,
             writer_speed: None,
             unappliable: None,
             trip: None,

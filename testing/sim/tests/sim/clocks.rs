@@ -251,3 +251,50 @@ fn a_right_clock_that_starts_cut_off_after_days_down_orders_its_edit_or_refuses_
         });
     }
 }
+
+/// Restarts every node, on these machines.
+fn place_on(world: &mut World, machines: &[u32]) -> Outcome {
+    for (host, machine) in machines.iter().enumerate() {
+        world.machines[host].boot_id = *machine;
+        world.kill(host);
+    }
+    world.hosts().for_each(|host| world.boot(host));
+    world.run(10 * SECOND)
+}
+
+/// Whether n0 or n1 would delete expired rows, once both have restarted while the rest are cut off.
+fn sweeps_after_a_restart(world: &mut World) -> Outcome<bool> {
+    let cut = world.isolate(&[0, 1]);
+    [0, 1].into_iter().for_each(|it| world.kill(it));
+    [0, 1].into_iter().try_for_each(|it| world.start(it))?;
+    world.run(10 * SECOND)?;
+    let duties = [0, 1].map(|it| world.outlook(it).duty.expect("it is a voter"));
+    world.network.heal(cut);
+    Ok(duties.iter().any(|it| it.passed.is_some()))
+}
+
+#[test]
+fn nodes_on_one_machine_are_one_clock_though_they_have_heard_no_other_since_they_started() {
+    for (machines, sweeps) in [([1, 1, 2], false), ([1, 2, 2], true), ([1, 1, 1], true)] {
+        play(3, |world| {
+            place_on(world, &machines)?;
+            assert_eq!(sweeps_after_a_restart(world)?, sweeps, "{machines:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_fleet_has_one_machine_once_every_member_on_the_others_is_retired() {
+    play(4, |world| {
+        place_on(world, &[1, 1, 2, 3])?;
+        for (host, sweeps) in [(3, false), (2, true)] {
+            let member = world.destroy(host).unwrap().member;
+            world.must_retire(0, member)?;
+            world.run(5 * SECOND)?;
+            assert_eq!(sweeps_after_a_restart(world)?, sweeps);
+            world.run(10 * SECOND)?;
+        }
+        Ok(())
+    });
+}

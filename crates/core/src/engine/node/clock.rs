@@ -38,4 +38,18 @@ impl Node {
             self.out.act(Action::SetClock(self.timeline));
         }
     }
+
+    /// Tells its clocks what the fleet knows of its machines. A voter also tells the fleet, if that knows nothing.
+    pub fn review_machines(&mut self) {
+        let (held, me) = (&self.durable, self.member_info.address);
+        let apart = held.members_apart().into_iter().flatten();
+        self.overlay.clocks_mut().elsewhere = apart.filter(|it| *it != me).collect();
+        if held.awaits_members_apart() && self.has_voice() && held.voters().contains(&self.member) {
+            let is_at = |peer| held.answerable().find(|(_, it)| it.member_info.address == peer);
+            let other = self.clocks().peers_elsewhere().find_map(is_at);
+            if let Some((other, _)) = other {
+                self.out.act(Action::Author(Control::Apart(other)));
+            }
+        }
+    }
 }

@@ -14,7 +14,7 @@ use meshrow_core::ids::SECOND;
 use meshrow_sim::network::Host;
 use meshrow_sim::world::{Settings, World};
 
-use self::cost::{Bill, Cost};
+use self::cost::Bill;
 use crate::stage::{Outcome, Stage};
 
 /// By how much a count that should be level may differ by chance.
@@ -30,15 +30,13 @@ pub struct Guard {
     /// The nodes in a region.
     pub each: usize,
     pub seed: u64,
-    /// Each cost is the mean over this many seeds, from that one on.
-    pub runs: u64,
     /// If it names any, only these kinds of message count, and no dials.
     pub only: &'static [&'static str],
 }
 
 impl Default for Guard {
     fn default() -> Self {
-        Self { regions: 10, each: 6, seed: meshrow_seeds::seed(0), runs: 1, only: &[] }
+        Self { regions: 10, each: 6, seed: meshrow_seeds::seed(0), only: &[] }
     }
 }
 
@@ -65,24 +63,20 @@ impl Guard {
         prelude: impl Fn(&mut World) -> Outcome,
         event: impl Fn(&mut World) -> Outcome,
     ) -> Outcome<Vec<String>> {
-        let bill = |seed, regions| {
-            let world = &mut crowd(seed, regions, self.each)?;
+        let bill = |regions| {
+            let world = &mut crowd(self.seed, regions, self.each)?;
             prelude(world)?;
             Bill::of(world, self.only, &event).inspect(|bill| println!("{bill}"))
         };
-        let bills = |regions| -> Outcome<Vec<_>> {
-            (self.seed..self.seed + self.runs).map(|seed| bill(seed, regions)).collect()
-        };
-        let both = [bills(self.regions)?, bills(2 * self.regions)?];
-        let means = |role: fn(&Bill) -> Cost| both.each_ref().map(|it| Cost::mean(it, role));
+        let (small, large) = (bill(self.regions)?, bill(2 * self.regions)?);
         // A voter serves one node of each region, so it may do twice as much of everything.
         let roles = [
-            ("median node", means(|it| it.median), 1.0),
-            ("busiest node", means(|it| it.busiest), 1.0),
-            ("busiest voter", means(|it| it.voter), 2.0),
+            ("median node", small.median, large.median, 1.0),
+            ("busiest node", small.busiest, large.busiest, 1.0),
+            ("busiest voter", small.voter, large.voter, 2.0),
         ];
         let mut excesses = Vec::new();
-        for (role, [small, large], allowance) in roles {
+        for (role, small, large, allowance) in roles {
             let counts = [
                 ("frames", small.frames, large.frames, 1.0, FEW_FRAMES),
                 // A push goes to one relay in each region.

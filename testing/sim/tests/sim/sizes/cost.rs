@@ -20,19 +20,6 @@ pub struct Cost {
     pub bytes: usize,
 }
 
-impl Cost {
-    pub fn mean(bills: &[Bill], role: fn(&Bill) -> Self) -> Self {
-        let mean = |count: fn(Self) -> usize| {
-            bills.iter().map(role).map(count).sum::<usize>() / bills.len()
-        };
-        Self {
-            frames: mean(|it| it.frames),
-            dials: mean(|it| it.dials),
-            bytes: mean(|it| it.bytes),
-        }
-    }
-}
-
 /// Each count is ranked by itself, so the three of one cost may be different nodes'.
 pub struct Bill {
     /// Of the nodes that are not voters.

@@ -6,8 +6,12 @@
 
 **Cause.** Every write of the node counted as resting on that peer's row, and so had to wait. The node's own deletes for leases did too.
 
-**Fix.** Those use only the tables of leases and leased tables, and no client's earlier read has a part in them. If the slow write uses none of those, either order gives the same, so they pass without bringing in peers' rows.
+**Fix.** The first let them pass only a slow write that used no leased table, and did not read the members or the schema. Now the node's care for its leases never waits. If it cannot pass in the usual way, the slow write hears of it as of a peer's transaction. That is how every other holder's leases end already.
 
-**What remains.** They still wait for a slow write that uses a leased table, or reads the members or the schema.
+Starting the slow write again would have kept one order for all. But on a node whose leases come and go, it would then never finish.
 
-**Test.** `a_lease_ends_beside_a_slow_write_that_is_behind_a_peer_unless_that_uses_leases`.
+**Cost.** A slow write can go by a lease that has ended just before it commits. A client's write that has seen that end still comes after the slow one, and so waits for it.
+
+On a node with 150,000 leased rows, leases ended 0.26 to 0.37 s after their TTL, beside updates and deletes of that table that took 12 to 23 s.
+
+**Tests.** `passing::a_lease_ends_beside_any_slow_write`, and on a process `leases::apart::a_slow_write_that_reads_leases_and_members_keeps_no_lease_from_ending`.

@@ -713,27 +713,48 @@ fn an_expected_count_must_still_hold_after_the_writes_that_passed() {
 }
 
 #[test]
-fn a_lease_ends_beside_a_slow_write_that_is_behind_a_peer_unless_that_uses_leases() {
-    for (source, may_pass) in [("u", true), ("u, (SELECT count(*) FROM leased)", false)] {
+fn a_lease_ends_beside_any_slow_write() {
+    // With whether a client's write may pass afterwards, and the rows that the slow write changes.
+    for (slow, peers, may_pass, changed) in [
+        ("INSERT INTO t SELECT 9, sum(a), 0 FROM u", true, false, 1),
+        ("INSERT INTO t SELECT 9, sum(a), 0 FROM u, (SELECT count(*) FROM leased)", true, false, 1),
+        ("INSERT INTO t SELECT 9, sum(a), 0 FROM u, (SELECT 1 FROM sqlite_schema)", true, false, 1),
+        ("INSERT INTO t SELECT 9, count(*), 0 FROM leased", false, false, 1),
+        ("UPDATE leased SET n = (SELECT sum(n) FROM leased)", false, false, 2),
+        ("DELETE FROM leased WHERE n <= (SELECT max(n) FROM leased)", false, false, 2),
+        ("INSERT INTO t SELECT 9, sum(a), 0 FROM u", false, true, 1),
+    ] {
         let mut origin = Origin::new();
         origin.migrate(
-            "CREATE TABLE leased (lease TEXT PRIMARY KEY REFERENCES meshrow_leases ON DELETE CASCADE)",
+            "CREATE TABLE leased (lease TEXT PRIMARY KEY REFERENCES meshrow_leases ON DELETE CASCADE, n)",
         );
         origin.write(&FILL).unwrap().unwrap();
-        let tend = |origin: &mut Origin, sql: &str| {
+        let tend = |origin: &mut Origin, sql: [&str; 2]| {
             let schema = meshrow_store::Schema::new((**origin.node.db.catalog()).clone());
-            let statements = Statements::new(vec![sql.into()], schema, Caller::janitor());
+            let statements = Statements::new(sql.map(Into::into).into(), schema, Caller::janitor());
             origin.commit(Err(&Request::Statements(statements.unwrap())))
         };
-        tend(&mut origin, "INSERT INTO meshrow_leases VALUES ('a', 'b', 1)").unwrap().unwrap();
+        let insert = "INSERT INTO leased VALUES ('a', 1), ('b', 2)";
+        tend(&mut origin, ["INSERT INTO meshrow_leases VALUES ('a', '', 1)", insert]).unwrap();
         let mut outcome = None;
         let meanwhile = |origin: &mut Origin| {
-            origin.hear(&["UPDATE u SET a = a + 1"]);
-            outcome.get_or_insert_with(|| tend(origin, "DELETE FROM meshrow_leases"));
-            assert_eq!(origin.write(&["UPDATE t SET a = a + 1 WHERE k = 1"]), None);
+            if peers {
+                origin.hear(&["UPDATE u SET a = a + 1"]);
+            }
+            let end = ["DELETE FROM leased WHERE lease = 'a'", "DELETE FROM meshrow_leases"];
+            outcome.get_or_insert_with(|| tend(origin, end));
+            let passed = origin.write(&["UPDATE t SET a = a + 1 WHERE k = 1"]);
+            assert_eq!(passed.is_some(), may_pass, "{slow}");
         };
-        let slow = format!("INSERT INTO t SELECT 9, sum(a), 0 FROM {source}");
-        origin.write_slowly(&request(&[slow]), meanwhile).unwrap();
-        assert_eq!(outcome, Some(may_pass.then_some(Some(vec![Some(1)]))));
+        let answer = origin.write_slowly(&request(&[slow]), meanwhile);
+        assert_eq!(
+            (outcome, answer),
+            (Some(Some(Some(vec![Some(1); 2]))), Some(vec![Some(changed)])),
+            "{slow}"
+        );
+        for node in [&origin.node, &origin.twin] {
+            let ended = rows(node.db.connection(), "leased WHERE lease = 'a'");
+            assert!(ended.is_empty(), "{slow}: {ended:?}");
+        }
     }
 }

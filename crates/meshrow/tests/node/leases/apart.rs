@@ -101,6 +101,28 @@ fn slow_queries_in_every_slot_keep_no_lease_from_ending() {
 }
 
 #[test]
+fn a_slow_write_that_reads_leases_and_members_keeps_no_lease_from_ending() {
+    let fleet = fleet_with(1, 1, INSTANCES);
+    let node = fleet.n(0);
+    let (_kept, dying) = (Agent::start(&node, "kept", 60), Agent::start(&node, "dying", 8));
+    let counts = "(SELECT count(*) FROM healthy), (SELECT count(*) FROM meshrow_members, n)";
+    let endless = format!("{} INSERT INTO items SELECT {counts}", numbers(1 << 60));
+    thread::scope(|scope| {
+        let write = scope.spawn(|| node.write(&endless));
+        let threads = format!("/proc/{}/task", fleet.node("n0").unwrap().pid.unwrap());
+        eventually("it runs aside", || {
+            let name = |it: std::fs::DirEntry| std::fs::read(it.path().join("comm")).ok();
+            let mut names = std::fs::read_dir(&threads).unwrap().flatten().filter_map(name);
+            names.any(|it| it == b"slow write\n")
+        });
+        drop(dying);
+        await_rows(&fleet.all(), STORED, &["kept"]);
+        assert!(!write.is_finished());
+        fleet.kill("n0").unwrap();
+    });
+}
+
+#[test]
 fn a_slow_write_inserts_no_row_under_a_lease_that_has_ended_meanwhile() {
     let fleet = fleet_with(1, 1, INSTANCES);
     let node = fleet.n(0);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meshrow_core::rows::{EffectReader, Op};
-use meshrow_schema::{Catalog, Table};
+use meshrow_schema::Catalog;
 
 use super::MAX_TO_REDO;
 use super::news::News;
@@ -122,26 +122,6 @@ impl Judge {
         Ok(None)
     }
 
-    /// Whether these are effects of the node's own care for its leases, and the slow write has nothing to do with
-    /// leases. That care uses no other tables, and no client has a part in it, so either order gives the same.
-    pub fn ignores(&self, rows: &[u8], catalog: &Catalog) -> Result<bool> {
-        let is_such = |id, is_it: fn(&Table) -> bool| catalog.table_by_id(id).is_some_and(is_it);
-        let has_leases = |it: &Table| it.is_for_leases() || it.lease_column().is_some();
-        let is_apart = |tables: &Vec<u32>| !tables.iter().any(|id| is_such(*id, has_leases));
-        let (mut effects, mut last, mut is_care) = (EffectReader::new(rows), None, false);
-        while let Some(effect) = effects.read()? {
-            if last.replace(effect.table) == Some(effect.table) {
-                continue;
-            }
-            if !is_such(effect.table, has_leases) {
-                return Ok(false);
-            }
-            // No client may write these.
-            is_care |= is_such(effect.table, Table::is_for_leases);
-        }
-        Ok(is_care && self.premises.tables.as_ref().is_some_and(is_apart))
-    }
-
     fn has_room_for(&self, needs: &Needs) -> bool {
         (self.replaced.as_ref().is_some_and(Replaced::has_room)
             || needs.replaced.iter().all(|effect| effect.op == Op::Insert))
@@ -222,4 +202,21 @@ impl Judge {
         self.due = (!is_last && !due.is_empty()).then(Due::default);
         due
     }
+}
+
+/// Whether these are effects of the node's own care for its leases.
+pub(super) fn is_care_of_leases(rows: &[u8], catalog: &Catalog) -> Result<bool> {
+    let (mut effects, mut last, mut is_care) = (EffectReader::new(rows), None, false);
+    while let Some(effect) = effects.read()? {
+        if last.replace(effect.table) == Some(effect.table) {
+            continue;
+        }
+        match catalog.table_by_id(effect.table) {
+            // No client may write these.
+            Some(table) if table.is_for_leases() => is_care = true,
+            Some(table) if table.lease_column().is_some() => {}
+            _ => return Ok(false),
+        }
+    }
+    Ok(is_care)
 }

@@ -10,6 +10,9 @@
 //!
 //! A passer rests on all that the node has applied. So it brings peers' transactions and schema changes
 //! [with it](news), and passes only if those could too.
+//!
+//! A lease must end on time, whatever a slow write has read. So the node's own care for its leases never
+//! waits. If it cannot pass, it counts as a peer's transaction, like that for any other holder's leases.
 
 mod access;
 mod holds;
@@ -37,7 +40,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::access::Access;
 pub use self::holds::{Hold, Holds};
-use self::judge::{Judge, Pass};
+use self::judge::{Judge, Pass, is_care_of_leases};
 pub(crate) use self::restrict::replay;
 pub use self::slow::{ShadowMaker, SlowWrite};
 pub use self::splice::Amended;
@@ -148,14 +151,14 @@ impl Passings {
         for phase in &mut phases {
             let Some(judge) = phase.judge() else { continue };
             match judge.consider(rows, catalog)? {
-                Some(pass) => passes.push((pass, phase)),
-                None if judge.ignores(rows, catalog)? => {}
-                None => return Err(Error::Blocked),
+                None if !is_care_of_leases(rows, catalog)? => return Err(Error::Blocked),
+                pass => passes.push((pass, phase)),
             }
         }
         for (pass, phase) in passes {
             match (pass, phase.judge()) {
-                (Pass::Rounds { needs, narrows }, Some(judge)) => judge.grant(needs, narrows),
+                (Some(Pass::Rounds { needs, narrows }), Some(judge)) => judge.grant(needs, narrows),
+                (None, Some(judge)) => judge.hear(Some(&Bytes::copy_from_slice(rows))),
                 _ => **phase = Phase::Planning,
             }
         }

@@ -8,6 +8,6 @@
 
 **Fix.** A janitor counts a replaced member as dead. It does not delete the rows, since the old disk may return and be the member again. The manual had promised their deletion, and now says that they wait for the retirement.
 
-**What remains.** The rows stay live until the successor is admitted, which takes a majority of the voters.
+That took the successor's admission, and so a majority of the voters. Now a voter that lacks a majority goes by the successor's request, which names the same name and address. It hides only a row that it had before that request came, so an old disk that returns shows again.
 
-**Test.** `leases::faults::a_replaced_disks_rows_are_hidden_though_its_successor_answers`.
+**Tests.** `leases::faults::a_replaced_disks_rows_are_hidden_…`, and in the simulator `leases::a_replaced_disks_leases_are_hidden_though_the_voters_have_no_majority`.

@@ -173,7 +173,8 @@ impl Engine {
     /// What holders of leases and janitors go by. Ask several times a second while there are any.
     pub fn outlook(&mut self, now: Now) -> Outlook {
         let staleness = self.behind_voters(now);
-        let outlook = duty::outlook(&mut self.node, &self.liveness, now, staleness);
+        let outlook =
+            duty::outlook(&mut self.node, (&self.liveness, &self.admissions), now, staleness);
         self.settle(now.steady);
         outlook
     }

@@ -85,7 +85,7 @@ pub struct Duty {
     /// How many janitors come before this one.
     pub turn: u32,
     /// The members that are found dead, each with the start of the silence that witnesses proved.
-    /// One that another has replaced counts as found dead just now.
+    /// One that another has replaced counts as found dead just now, or when that asked for its place.
     pub silent: BTreeMap<MemberId, Micros>,
     /// The members that are not retired.
     pub members: BTreeSet<MemberId>,

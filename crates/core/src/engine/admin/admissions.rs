@@ -110,6 +110,14 @@ impl Admissions {
         (!batch.is_empty()).then_some((Decree::Admit(batch), since))
     }
 
+    /// The members whose place a waiting candidate would take, each with when that last asked.
+    pub fn predecessors(&self, node: &Node, now: Micros) -> Vec<(MemberId, Micros)> {
+        let live = self.waiting.values().filter(|it| now < it.latest_at + REQUEST_LIFE);
+        let admissions =
+            live.filter_map(|it| Some((node.durable.admission(&it.wish)?, it.latest_at)));
+        admissions.flat_map(|(it, at)| it.replaces.into_iter().map(move |id| (id, at))).collect()
+    }
+
     /// How many voters that are up come before this node, if it is one.
     fn voters_ahead(&self, node: &Node) -> Option<usize> {
         let voters = node.durable.voters();

@@ -4,6 +4,8 @@ use serde_json::json;
 
 use super::{Agent, HEALTHY, INSTANCES, STORED, await_rows, fleet_with, names};
 use crate::harness::{Http, eventually};
+use crate::joining::{dir, launch};
+use crate::members::await_voters;
 
 fn in_the_file(node: &Http) -> Vec<String> {
     let path = node.status()["db_path"].as_str().unwrap().to_owned();
@@ -67,6 +69,21 @@ fn a_retired_members_rows_are_deleted() {
     let left = "SELECT service FROM instances UNION ALL SELECT 'lease' FROM meshrow_leases
         UNION ALL SELECT 'presence' FROM meshrow_presence";
     await_rows(&fleet.all()[..3], left, &["kept", "lease", "presence"]);
+}
+
+#[test]
+fn a_replaced_disks_rows_are_hidden_though_its_successor_cannot_be_admitted() {
+    let fleet = fleet_with(3, 1, INSTANCES);
+    await_voters(&fleet, 3);
+    let (_kept, lost) =
+        (Agent::start(&fleet.n(0), "kept", 60), Agent::start(&fleet.n(2), "lost", 60));
+    await_rows(&fleet.all(), HEALTHY, &["kept", "lost"]);
+    drop(lost);
+    fleet.kill("n1").and_then(|_| fleet.kill("n2")).unwrap();
+    std::fs::remove_dir_all(dir(&fleet, "n2")).unwrap();
+    launch(&fleet, "n2");
+    await_rows(&[fleet.n(0)], HEALTHY, &["kept"]);
+    assert_eq!(fleet.n(0).rows(STORED), names(&["kept", "lost"]));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use super::liveness::{Liveness, can_tell};
 use crate::consensus::majority;
 use crate::engine::Now;
+use crate::engine::admin::admissions::Admissions;
 use crate::engine::node::Node;
 use crate::ids::{Micros, SECOND};
 use crate::lease::{Duty, Outlook};
@@ -15,7 +16,7 @@ const SILENCE: Micros = 2 * SECOND;
 
 pub fn outlook(
     node: &mut Node,
-    liveness: &Liveness,
+    (liveness, admissions): (&Liveness, &Admissions),
     Now { steady: now, wall }: Now,
     staleness: Option<Micros>,
 ) -> Outlook {
@@ -38,7 +39,11 @@ pub fn outlook(
     let replaced = node.durable.replaced().map(|(id, _)| (id, now));
     let duty = turn.filter(|_| has_voice).map(|turn| Duty {
         turn: turn as u32,
-        silent: liveness.silences().chain(replaced).collect(),
+        silent: (liveness.silences())
+            // Without most voters the successor is not admitted, and no silence can be proved.
+            .chain(if has_voters { Vec::new() } else { admissions.predecessors(node, now) })
+            .chain(replaced)
+            .collect(),
         members: node.durable.unretired().map(|it| it.0).collect(),
         fresh_at: staleness.and_then(|stale| now.checked_sub(stale)),
         passed: match node.durable.members().count() {

@@ -17,6 +17,8 @@ const ABSENCE: Micros = 2 * SECOND;
 const BACKLOG: Micros = 2 * SECOND;
 /// Peers do not all seem to go at once. This long after a cut is noticed, those that are left share it.
 const SETTLING: Micros = 2 * SECOND;
+/// A member knows by then whether it was alone when it wrote a row.
+const HINDSIGHT: Micros = 3 * SECOND;
 
 /// A run's leases. Each start makes a new one, so timers are then full.
 #[derive(Debug)]
@@ -38,11 +40,22 @@ pub struct Holder {
     /// Counts the reasons to fear that a janitor has deleted the presence row unseen, and how many
     /// of them the latest row came after.
     fears: (u64, u64),
+    row: Row,
     had_voters: bool,
     is_alone: bool,
     /// When it will know whether it has peers on its side of the cut that it has noticed.
     settles_at: Option<Micros>,
     running_neighbours: usize,
+}
+
+/// Whether janitors can have hidden the member by its latest presence row.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Row {
+    Seen,
+    /// It was put back at this time, which is noted at the next look.
+    New(Option<Micros>),
+    /// It was put back while the member was alone, for its own readers' sake.
+    Unseen,
 }
 
 #[derive(Debug)]
@@ -65,6 +78,7 @@ impl Holder {
             unheard: BTreeSet::new(),
             ended: BTreeSet::new(),
             fears: (1, 0),
+            row: Row::Seen,
             had_voters: false,
             is_alone: false,
             settles_at: None,
@@ -200,7 +214,18 @@ impl Holder {
             // It awaits no agent, or one that is dead would hide the rest from this side at the heal.
             self.fears.0 += 1;
         }
+        self.row = match self.row {
+            Row::New(_) if self.is_alone || was_alone => Row::Unseen,
+            Row::New(Some(at)) if outlook.now >= at + HINDSIGHT => Row::Seen,
+            Row::New(None) => Row::New(Some(outlook.now)),
+            row => row,
+        };
         (self.had_voters, self.running_neighbours) = (outlook.has_voters, running);
+    }
+
+    /// Whether to delete the presence row that it has. The member is back, and no janitor has done that.
+    pub fn must_withdraw(&self) -> bool {
+        self.row == Row::Unseen && !self.is_alone && !self.may_show()
     }
 
     /// Whether a new presence row would show no agent that died while the node was away.
@@ -209,7 +234,7 @@ impl Holder {
     }
 
     /// Says whether to replace the member's presence rows with a new one. Once that is committed,
-    /// pass the result to [`Self::replaced`].
+    /// pass the result to [`Self::replaced`], or to [`Self::put_back`] if it had none.
     pub fn wants_presence(&self, has_row: bool) -> Option<u64> {
         let is_wanted = !has_row || self.fears.0 > self.fears.1 && !self.is_alone;
         (is_wanted && self.may_show() && !self.leases.is_empty()).then_some(self.fears.0)
@@ -221,6 +246,10 @@ impl Holder {
     }
 
     pub fn replaced(&mut self, fears: u64) {
-        self.fears.1 = fears;
+        (self.fears.1, self.row) = (fears, Row::Seen);
+    }
+
+    pub fn put_back(&mut self, fears: u64) {
+        (self.fears.1, self.row) = (fears, Row::New(None));
     }
 }

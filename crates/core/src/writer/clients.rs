@@ -37,6 +37,7 @@ const IDLE_KINDS: usize = 1024;
 /// By what right a write may run, the strongest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Claim {
+    Urgent,
     Allowance,
     Overdue,
     /// Only in time that neither this node nor the fleet needs for earlier writes.
@@ -57,6 +58,8 @@ struct Kind<W> {
 }
 
 pub(super) struct Clients<W> {
+    /// These are charged to no kind.
+    urgent: VecDeque<W>,
     kinds: BTreeMap<u64, Kind<W>>,
     /// The kinds that have writes, the one that was served last at the end.
     waiting: VecDeque<u64>,
@@ -71,8 +74,9 @@ pub(super) struct Clients<W> {
 
 impl<W> Default for Clients<W> {
     fn default() -> Self {
-        let (kinds, waiting) = Default::default();
+        let (urgent, kinds, waiting) = Default::default();
         Self {
+            urgent,
             kinds,
             waiting,
             len: 0,
@@ -111,7 +115,7 @@ impl<W: Write> Kind<W> {
 
 impl<W: Write> Clients<W> {
     pub fn len(&self) -> usize {
-        self.len
+        self.len + self.urgent.len()
     }
 
     /// Whether the write's kind has used up its allowance.
@@ -137,6 +141,9 @@ impl<W: Write> Clients<W> {
     }
 
     pub fn push(&mut self, write: W) {
+        if write.is_urgent() {
+            return self.urgent.push_back(write);
+        }
         if self.kinds.len() > IDLE_KINDS + 2 * self.waiting.len() {
             self.kinds.retain(|_, kind| !kind.writes.is_empty() || kind.paid_at > write.since());
         }
@@ -163,12 +170,19 @@ impl<W: Write> Clients<W> {
 
     /// The strongest claim that any write has, and what to [`pop`](Self::pop) it by.
     pub fn next(&self, now: Duration) -> Option<(Claim, usize)> {
+        if !self.urgent.is_empty() {
+            return Some((Claim::Urgent, 0));
+        }
         let kinds = self.waiting.iter().take(COMPARED_KINDS).map(|id| &self.kinds[id]);
         let ranks = kinds.enumerate().map(|(at, kind)| (kind.claim(now), kind.served, at));
         ranks.min().map(|(claim, _, at)| (claim, at))
     }
 
     pub fn pop(&mut self, (claim, at): (Claim, usize)) -> Option<W> {
+        if claim == Claim::Urgent {
+            self.running = None;
+            return self.urgent.pop_front();
+        }
         let id = self.waiting.remove(at)?;
         let kind = self.kinds.get_mut(&id)?;
         let write = kind.writes.pop_front()?;
@@ -202,6 +216,7 @@ impl<W: Write> Clients<W> {
 
     pub fn drain(&mut self) -> impl Iterator<Item = W> {
         (self.len, self.waiting) = Default::default();
-        self.kinds.values_mut().flat_map(|kind| std::mem::take(&mut kind.writes))
+        let usual = self.kinds.values_mut().flat_map(|kind| std::mem::take(&mut kind.writes));
+        self.urgent.drain(..).chain(usual)
     }
 }

@@ -46,6 +46,11 @@ pub trait Write {
     fn timeout(&self) -> Duration {
         Duration::MAX
     }
+
+    /// Whether it goes before all other writes, and is taken however many wait. There must be few of these.
+    fn is_urgent(&self) -> bool {
+        false
+    }
 }
 
 /// Work that the engine has asked for.

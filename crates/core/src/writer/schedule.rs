@@ -145,7 +145,7 @@ impl<W: Write> Schedule<W> {
         let eighths = if self.clients.is_heavy(&write) { 7 } else { 8 };
         let is_full = count >= MAX_WRITES / 8 * eighths
             || count > 0 && self.write_bytes + write.size() > MAX_WRITE_BYTES / 8 * eighths;
-        if is_full || self.clients.is_swamped_by(&write) {
+        if (is_full || self.clients.is_swamped_by(&write)) && !write.is_urgent() {
             return Err(write);
         }
         self.write_bytes += counted_bytes(&write);
@@ -284,7 +284,7 @@ impl<W: Write> Schedule<W> {
     }
 
     fn is_clients_turn(&mut self, claim: Option<Claim>) -> bool {
-        let has_right = matches!(claim, Some(Claim::Allowance | Claim::Overdue));
+        let has_right = claim.is_some_and(|it| it != Claim::Spare);
         if !has_right || self.replication.is_empty() {
             self.client_lead = 0.0;
         }

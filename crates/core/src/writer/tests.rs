@@ -17,6 +17,7 @@ struct Sent {
     since: Duration,
     size: usize,
     timeout: Option<Duration>,
+    is_urgent: bool,
 }
 
 impl Write for Sent {
@@ -34,6 +35,10 @@ impl Write for Sent {
 
     fn timeout(&self) -> Duration {
         self.timeout.unwrap_or(Duration::MAX)
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.is_urgent
     }
 }
 
@@ -104,6 +109,20 @@ fn beside_endless_replication_a_kind_gets_its_allowance_and_all_kinds_get_half()
     let [one] = nodes[0].shares([(4, MS)]);
     let all: u128 = nodes[1].shares([(1, MS); 200]).iter().sum();
     assert!(one.abs_diff(10_000 / 32) < 30 && all.abs_diff(5000) < 100, "{one}, {all}");
+}
+
+#[test]
+fn an_urgent_write_waits_for_no_client_whatever_it_costs_and_however_many_wait() {
+    let mut node = Node::default();
+    node.hear_peers(20_000);
+    let mut kinds = 1..;
+    for _ in 0..20 {
+        while node.send(kinds.next().unwrap(), MS) {}
+        let urgent = Sent { cost: 40 * MS, since: node.now, is_urgent: true, ..Sent::default() };
+        assert!(node.schedule.push_write(urgent).is_ok());
+        let next = std::iter::repeat_with(|| node.step()).flatten().next().unwrap();
+        assert!(next.is_urgent && node.now - next.since < 100 * MS, "{next:?} at {:?}", node.now);
+    }
 }
 
 #[test]

@@ -143,6 +143,10 @@ impl writer::Write for Write {
     fn timeout(&self) -> Duration {
         self.work.request().map_or(Duration::MAX, |(_, limit)| limit)
     }
+
+    fn is_urgent(&self) -> bool {
+        self.work.request().is_some_and(|(it, _)| it.caller().is_urgent())
+    }
 }
 
 /// Whether the writer takes work.

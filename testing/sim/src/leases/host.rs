@@ -37,6 +37,7 @@ struct Writing {
     granted: Vec<(usize, LeaseId)>,
     ended: Vec<LeaseId>,
     fears: Option<u64>,
+    had_row: bool,
     has_swept: bool,
 }
 
@@ -121,7 +122,8 @@ impl Fleet {
             return;
         };
         process.holder.deleted(&done.ended);
-        done.fears.into_iter().for_each(|fears| process.holder.replaced(fears));
+        let note = if done.had_row { Holder::replaced } else { Holder::put_back };
+        done.fears.into_iter().for_each(|fears| note(&mut process.holder, fears));
         for (agent, id) in done.granted {
             let agent = &mut self.agents[agent];
             process.holder.grant(outlook.now, id, agent.ttl);
@@ -167,12 +169,15 @@ impl Fleet {
         writing.change.deletes.extend(writing.ended.iter().map(|id| Key::Lease(*id)));
         let own = Vec::from_iter(self.tables[host].presences().filter(|it| it.member == member));
         writing.fears = holder.wants_presence(!own.is_empty()).filter(|_| outlook.has_voice);
+        writing.had_row = !own.is_empty();
         if writing.fears.is_some() {
             let row = Presence { member, nonce: self.next_serial() };
             self.born.insert(row, self.presence[host].0);
             self.count(if own.is_empty() { "presence: put back" } else { "presence: replaced" });
             writing.change.deletes.extend(own.into_iter().map(Key::Presence));
             writing.change.inserts.push(Key::Presence(row));
+        } else if holder.must_withdraw() && outlook.has_voice {
+            writing.change.deletes.extend(own.into_iter().map(Key::Presence));
         }
     }
 

@@ -1,6 +1,6 @@
 //! Leases and expiry.
 
-use meshrow_core::ids::{MILLI, MemberId, SECOND};
+use meshrow_core::ids::{MILLI, MemberId, Micros, SECOND};
 use meshrow_core::lease::{Duty, Janitor};
 use meshrow_sim::leases::{self, Fleet};
 use meshrow_sim::world::Counts;
@@ -154,16 +154,66 @@ fn known_issue_an_agent_that_dies_late_in_a_cut_of_its_region_shows_at_the_heal_
     assert!(comes_back(&[6, 7, 8], 25));
 }
 
-#[test]
-fn known_issue_a_holder_that_is_alone_and_has_no_presence_row_writes_one_that_no_janitor_sees() {
-    use meshrow_core::lease::{Holder, LeaseId, Outlook};
+/// For how many milliseconds the others serve an agent that died in the second of two cuts of its holder.
+fn shown_after_a_second_cut(seed: u64, pace: Micros, restarts: bool) -> u64 {
+    let mut fleet = Fleet::new(seed, 3).unwrap();
+    let [live, dying] = [(); 2].map(|()| fleet.spawn_with(8, 20, pace));
+    fleet.run(3 * SECOND).unwrap();
+    fleet.split_off(&[8]);
+    fleet.run(15 * SECOND).unwrap();
+    fleet.heal();
+    fleet.run(3 * SECOND).unwrap();
+    assert!(!fleet.serves(8, live), "it has heard that it is hidden");
+    fleet.split_off(&[8]);
+    fleet.run(15 * SECOND).unwrap();
+    assert!(fleet.serves(8, live) && !fleet.serves(0, live));
+    if restarts {
+        fleet.world.kill(8);
+        fleet.world.boot(8);
+        fleet.run(8 * SECOND).unwrap();
+    }
+    fleet.kill_agent(dying);
+    fleet.heal();
+    let is_shown = |_: &u64| {
+        fleet.run(100 * MILLI).unwrap();
+        (0..8).any(|host| fleet.serves(host, dying))
+    };
+    let steps = (0..400).filter(is_shown).count();
+    assert!(fleet.serves(0, live));
+    100 * steps as u64
+}
 
-    let id = LeaseId { holder: meshrow_core::ids::MemberId(1), nonce: 1 };
-    let mut holder = Holder::new(id.holder, 0);
-    holder.grant(0, id, 60);
-    let (has_voice, has_voters, is_alone, region) = (true, false, true, (1, 3));
-    holder.observe(&Outlook { now: 0, has_voice, has_voters, is_alone, region, duty: None });
-    assert!(holder.wants_presence(false).is_some());
+#[test]
+fn an_agent_that_dies_in_a_second_cut_does_not_stay_at_the_heal() {
+    for seed in meshrow_seeds::seeds(0..3) {
+        // The agents renew before the holder has noticed the second cut, or after.
+        let times =
+            [11_000, 14_500].map(|pace| shown_after_a_second_cut(seed, pace * MILLI, false));
+        println!("seed {seed}: {times:?}");
+        assert!(times.iter().all(|it| *it <= 1000), "seed {seed}: {times:?}");
+    }
+}
+
+#[test]
+fn known_issue_a_holder_that_restarts_in_a_second_cut_shows_a_dead_agent_at_the_heal() {
+    assert!(shown_after_a_second_cut(meshrow_seeds::seed(0), 14_500 * MILLI, true) > 5000);
+}
+
+#[test]
+fn a_replaced_disks_leases_are_hidden_though_the_voters_have_no_majority() {
+    for seed in meshrow_seeds::seeds(0..3) {
+        let mut fleet = Fleet::new(seed, 1).unwrap();
+        let [reader, down, replaced] = [0, 1, 2].map(|it| (seed as usize + it) % 3);
+        let agents = [reader, replaced].map(|host| fleet.spawn(host));
+        fleet.run(3 * SECOND).unwrap();
+        fleet.split_off(&[down]);
+        fleet.world.wipe(replaced);
+        fleet.kill_agent(agents[1]);
+        fleet.world.boot(replaced);
+        fleet.run(10 * SECOND).unwrap();
+        assert!(!fleet.world.answers(replaced));
+        assert_eq!(agents.map(|it| fleet.serves(reader, it)), [true, false], "seed {seed}");
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use meshrow_api::{ApiError, WriteReply};
 use meshrow_core::lease::LeaseId;
 
 use super::steps::Deleted;
-use super::tables::{Swept, Tables};
+use super::tables::{Swept, Tables, Turn};
 use super::{Job, Node, Pause};
 
 /// The most leases that one transaction ends.
@@ -26,7 +26,7 @@ impl Node {
     pub(super) async fn end_leases(&self, tables: &Tables) -> Pause {
         let ended = self.holding(|it| Vec::from_iter(it.holder.ended().take(ENDED_TOGETHER)));
         let Some(ended) = ended.ok().filter(|it| !it.is_empty()) else { return Pause::Idle };
-        let (outcome, left) = self.delete_leases(tables, &ended).await;
+        let (outcome, left) = self.delete_leases(tables, Turn::First, &ended).await;
         for table in left {
             let mut leftovers = self.0.leases.leftovers.lock();
             let queue = leftovers.entry(table.id).or_default();
@@ -68,7 +68,7 @@ impl Node {
         tables: &Tables,
         id: LeaseId,
     ) -> Result<WriteReply, ApiError> {
-        let (mut outcome, left) = self.delete_leases(tables, &[id]).await;
+        let (mut outcome, left) = self.delete_leases(tables, Turn::Usual, &[id]).await;
         for table in left {
             let drained = loop {
                 match self.drain(tables, table, &[id]).await {
@@ -85,22 +85,22 @@ impl Node {
     async fn delete_leases<'a>(
         &self,
         tables: &'a Tables,
+        turn: Turn,
         ids: &[LeaseId],
     ) -> (Result<WriteReply, ApiError>, Vec<&'a Swept>) {
         let whole = |batch| {
             let rows = tables.leased.iter().map(|it| it.end(ids, batch));
             (rows.chain([tables.leases.end(ids, ids.len() as u64)]).collect(), batch)
         };
-        match self
-            .delete("delete leases together with their rows", (tables, ROWS_AT_THE_END), whole)
-            .await
-        {
+        let what = "delete leases together with their rows";
+        match self.delete(what, (tables, turn, ROWS_AT_THE_END), whole).await {
             Ok(Deleted { reply, has_more }) => {
                 let left = tables.leased.iter().zip(has_more).filter(|it| it.1);
                 (Ok(reply), left.map(|it| it.0).collect())
             }
             Err(_) => {
-                let alone = |_| self.tend(tables, vec![tables.leases.end(ids, ids.len() as u64)]);
+                let alone =
+                    |_| self.tend((tables, turn), vec![tables.leases.end(ids, ids.len() as u64)]);
                 (self.try_step("end its leases", 1, alone).await, tables.leased.iter().collect())
             }
         }
@@ -118,6 +118,6 @@ impl Node {
             (ids.iter().take(batch as usize).map(|id| table.end(&[*id], each)).collect(), each)
         };
         let what = format!("delete the rows of ended leases from {}", table.name);
-        self.delete(&what, (tables, DRAINED_TOGETHER), shares).await
+        self.delete(&what, (tables, Turn::Usual, DRAINED_TOGETHER), shares).await
     }
 }

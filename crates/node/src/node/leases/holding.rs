@@ -8,7 +8,7 @@ use meshrow_core::ids::{MemberId, Micros, OriginId};
 use meshrow_core::lease::{Holder, LeaseId, MAX_STEP};
 use tokio::time::{sleep, timeout};
 
-use super::tables::{self, Tables, lease_in};
+use super::tables::{self, Tables, Turn, lease_in};
 use super::{IDLE_ROUND, Job, Node, Pause};
 use crate::gate::Gate;
 
@@ -158,15 +158,22 @@ impl Node {
 
     async fn show_leases(&self, tables: &Tables, member: MemberId) -> Result<(), ApiError> {
         let is_present = !self.look_up(tables::presence_of(member)).await?.is_empty();
-        let wanted = self.holding(|it| {
+        let wishes = self.holding(|it| {
             it.is_present = is_present;
             // A pause may have just ended.
             it.tick(self.lease_time());
-            it.holder.wants_presence(is_present).filter(|_| it.has_voice)
+            let wishes = (it.holder.wants_presence(is_present), it.holder.must_withdraw());
+            it.has_voice.then_some(wishes)
         });
-        if let Ok(Some(fears)) = wanted {
-            self.tend(tables, vec![tables::absent(member), tables::present(member)]).await?;
-            let _ = self.holding(|it| it.holder.replaced(fears));
+        let tend = |statements| self.tend((tables, Turn::First), statements);
+        match wishes.ok().flatten() {
+            Some((Some(fears), _)) => {
+                tend(vec![tables::absent(member), tables::present(member)]).await?;
+                let note = if is_present { Holder::replaced } else { Holder::put_back };
+                let _ = self.holding(|it| note(&mut it.holder, fears));
+            }
+            Some((None, true)) if is_present => _ = tend(vec![tables::absent(member)]).await?,
+            _ => {}
         }
         Ok(())
     }

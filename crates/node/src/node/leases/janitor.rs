@@ -13,7 +13,7 @@ use meshrow_store::clock;
 use meshrow_values::timestamp_of;
 
 use super::steps::Deleted;
-use super::tables::{self, BATCH, Swept, Tables, lease_in, presence_in};
+use super::tables::{self, BATCH, Swept, Tables, Turn, lease_in, presence_in};
 use super::{Job, Node, Pause};
 
 /// How often the tables are searched for the rows of members that have gone.
@@ -67,8 +67,12 @@ impl Node {
                 self.0.engine.call(move |it| it.engine.doubt_deaths(&doubted)).await;
             }
             if !hidden.is_empty() {
-                let hide =
-                    |_| self.tend(tables, hidden.iter().copied().map(tables::hide).collect());
+                let hide = |_| {
+                    self.tend(
+                        (tables, Turn::First),
+                        hidden.iter().copied().map(tables::hide).collect(),
+                    )
+                };
                 let _ = self.try_step("hide the leases of dead members", 1, hide).await;
             }
         }
@@ -107,16 +111,17 @@ impl Node {
             ([tables::absent(member)].into_iter().chain(rows).collect(), batch)
         };
         let what = "delete all that a retired member has left";
-        if let Ok(deleted) = self.delete(what, (tables, BATCH), whole).await {
+        if let Ok(deleted) = self.delete(what, (tables, Turn::Usual, BATCH), whole).await {
             return has_more(deleted);
         }
-        let hide = |_| self.tend(tables, vec![tables::absent(member)]);
+        let hide = |_| self.tend((tables, Turn::Usual), vec![tables::absent(member)]);
         let _ = self.try_step("hide the leases of retired members", 1, hide).await;
         let mut any_has_more = false;
         for table in tables.with_leases() {
             let what = format!("delete the rows of retired members from {}", table.name);
             let part = |batch| (vec![table.clear(member, batch)], batch);
-            any_has_more |= self.delete(&what, (tables, BATCH), part).await.is_ok_and(has_more);
+            any_has_more |=
+                self.delete(&what, (tables, Turn::Usual, BATCH), part).await.is_ok_and(has_more);
         }
         any_has_more
     }
@@ -159,7 +164,7 @@ impl Node {
             let what = format!("delete the expired rows of {}", table.name);
             let expire = |batch| (vec![table.expire(passed.clone(), batch)], batch);
             if sweep.is_due(self.lease_time(), duty, expired(&oldest))
-                && self.delete(&what, (tables, BATCH), expire).await.is_ok()
+                && self.delete(&what, (tables, Turn::Usual, BATCH), expire).await.is_ok()
             {
                 oldest = search().await.ok()?.pop();
                 sweep.swept(expired(&oldest));

@@ -9,7 +9,7 @@ use meshrow_store::Caller;
 use tokio::time::{sleep, timeout};
 
 use super::holding::Holding;
-use super::tables::{self, Tables};
+use super::tables::{self, Tables, Turn};
 use super::{Job, Node};
 use crate::gate::Gate;
 
@@ -59,8 +59,9 @@ impl Node {
         let statements = Vec::from_iter([tables::grant(id, ttl)].into_iter().chain(presence));
         // If the client hangs up here, the next reading of the table finds the lease.
         let statements = &statements;
-        let write =
-            |tables: Arc<Tables>| async move { self.tend(&tables, statements.clone()).await };
+        let write = |tables: Arc<Tables>| async move {
+            self.tend((&tables, Turn::Usual), statements.clone()).await
+        };
         let WriteReply { token, results, .. } = self.on_any_schema(write).await?;
         let is_new_row = results.get(1).is_some_and(|it| it.rows_affected > 0);
         self.holding(|it| {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use meshrow_api::{ApiError, Code, Statement, WriteReply};
 
 use super::Node;
-use super::tables::Tables;
+use super::tables::{Tables, Turn};
 use crate::gate::Gate;
 
 /// A step that has failed is not tried again for this long, and for this many times as long as it took.
@@ -132,13 +132,13 @@ impl Node {
     pub(super) async fn delete(
         &self,
         what: &str,
-        (tables, most): (&Tables, u64),
+        (tables, turn, most): (&Tables, Turn, u64),
         statements: impl Fn(u64) -> (Vec<Statement>, u64) + Sync,
     ) -> Result<Deleted, ApiError> {
         let work = |batch| {
             let (statements, each) = statements(batch);
             async move {
-                let reply = self.tend(tables, statements).await?;
+                let reply = self.tend((tables, turn), statements).await?;
                 let has_more = reply.results.iter().map(|it| it.rows_affected >= each).collect();
                 Ok(Deleted { reply, has_more })
             }

@@ -27,6 +27,14 @@ pub(super) struct Tables {
     pub expiring: Vec<Swept>,
 }
 
+/// A transaction's place among the node's writes.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Turn {
+    Usual,
+    /// Before all clients' writes. It is for what readers see of leases, if no client can ask for that at will.
+    First,
+}
+
 /// A table, and the column by which its rows end.
 pub(super) struct Swept {
     pub id: u32,
@@ -222,10 +230,11 @@ impl Node {
     /// end, so it is then a conflict.
     pub(super) async fn tend(
         &self,
-        tables: &Tables,
+        (tables, turn): (&Tables, Turn),
         statements: Vec<Statement>,
     ) -> Result<WriteReply, ApiError> {
-        let (caller, pin) = (Caller::janitor(), Pin::at(SystemTime::now()));
+        let caller = if turn == Turn::First { Caller::urgent_janitor() } else { Caller::janitor() };
+        let pin = Pin::at(SystemTime::now());
         let line = |statement| {
             let (made_for, input, memo) = Default::default();
             let caller = caller.clone();

@@ -25,8 +25,9 @@ use crate::Schema;
 
 const DENIED: &str = "permission denied: ";
 
-static JANITOR: LazyLock<Caller> =
-    LazyLock::new(|| Caller::new("(janitor)", Role::Admin, Grants::default()));
+/// The second is urgent.
+static JANITORS: LazyLock<[Caller; 2]> =
+    LazyLock::new(|| [(); 2].map(|()| Caller::new("(janitor)", Role::Admin, Grants::default())));
 
 /// What a client may do. Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -127,11 +128,24 @@ impl Caller {
 
     /// The node itself, when it keeps leases or its DNS zone, and deletes rows that have ended.
     pub fn janitor() -> Self {
-        JANITOR.clone()
+        JANITORS[0].clone()
+    }
+
+    /// The same, for writes that go before all clients'. No client may be able to ask for many of those.
+    pub fn urgent_janitor() -> Self {
+        JANITORS[1].clone()
     }
 
     pub fn is_janitor(&self) -> bool {
-        self.0.as_ref().zip(JANITOR.0.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
+        JANITORS.iter().any(|it| self.is(it))
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.is(&JANITORS[1])
+    }
+
+    fn is(&self, other: &Self) -> bool {
+        self.0.as_ref().zip(other.0.as_ref()).is_some_and(|(a, b)| Arc::ptr_eq(a, b))
     }
 
     /// The access token's name, which is empty if there is no access token.

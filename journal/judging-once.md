@@ -35,7 +35,7 @@ In calm the roll costs a node a frame each way each second. It costs a voter one
 ## Wrong guesses
 
 - A voter called directly each member that no gatherer had named for 2 s. So a voter that stalled for 1.7 s dialled all 119 others. Now a call is overdue only once most voters have answered a later one, and nothing else goes by the clock.
-- A tie between two lists of the dead first meant death. A gatherer that the voters had just left then kept its old list in force, and after a heal one node dialled 41 peers. The newer list now decides.
+- A tie between two lists of the dead first meant death. A gatherer that the voters had just left then kept its old list in force, and after a heal one node dialled 41 peers. Then the newer list decided, which [was not enough](bugs/returning_node_dials_its_side.md).
 - A region whose link had lately been full got 10 s more, as it does before a rumour. On a busy machine, most regions of a new fleet of 120 real nodes seem to have counted as such, and 50 of 85 members of a cut showed only after 14 to 17 s. The excuse now holds only while frames still come from the region's gatherer. The median node then showed all 85 after 8 s. In the simulator such a cut took 16.2 s to show, and now takes 6.8 s (`a_region_whose_link_was_full_counts_as_dead_in_time`).
 
 ## What stands in the way

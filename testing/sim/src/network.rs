@@ -126,6 +126,13 @@ impl Network {
         self.cuts.remove(&cut);
     }
 
+    /// Holds up all that `from` sends to `to`, and delivers it at `until`.
+    pub fn stall(&mut self, from: Host, to: Host, until: Micros) {
+        for lane in [Lane::Live, Lane::Bulk, Lane::Datagram, Lane::Spare] {
+            self.last_arrival.insert((from, to, lane as u8), until);
+        }
+    }
+
     /// Limits what a host receives.
     pub fn narrow(&mut self, host: Host, bytes_per_second: u64) {
         self.thin.insert(host, ThinLink::new(bytes_per_second));

@@ -24,9 +24,9 @@ pub enum Message {
         has_thin_link: bool,
     },
     /// From a gatherer to its group, with what most voters say.
-    GroupCall { word: Option<Word> },
+    GroupCall { sent: Micros, word: Option<Word> },
     /// Answers a `GroupCall`.
-    GroupHere { holds: u64 },
+    GroupHere { sent: Micros, holds: u64 },
 }
 
 /// Says which members are dead.

@@ -234,6 +234,54 @@ fn a_gatherer_that_resumes_revives_no_neighbour_that_died_meanwhile() -> Outcome
     })
 }
 
+/// It reads the voters' old calls when it resumes, and passes their lists on.
+#[test]
+fn a_gatherer_that_resumes_revives_nobody_for_its_group() -> Outcome {
+    play(10, |world| {
+        for (seconds, homes) in [9, 15].into_iter().zip(regions(world, EACH).chunks(2)) {
+            let (gatherer, readers, victim) = (homes[0][0], &homes[0][1..], homes[1][2]);
+            world.pause(gatherer);
+            world.kill(victim);
+            world.run(seconds * SECOND)?;
+            world.resume(gatherer);
+            for _ in 0..5 * SECOND / STEP {
+                assert_eq!(dissent(world, readers, &[victim], false), None, "after {seconds} s");
+                world.run(STEP)?;
+            }
+        }
+        Ok(())
+    })
+}
+
+/// The member at this place in its region dies, and its last answers reach the callers 12 s later.
+fn assert_late_answers_revive_nobody(place: usize) -> Outcome {
+    play(10, |world| {
+        let home = regions(world, EACH).remove(0);
+        let (victim, voters, until) = (home[place], by_seat(world).0, world.now() + 12 * SECOND);
+        let callers = if place == 0 { &voters[..] } else { &home[..1] };
+        callers.iter().for_each(|to| world.network.stall(victim, *to, until));
+        world.run(SECOND)?;
+        world.kill(victim);
+        let readers = all_but(world, &[victim, home[0]]);
+        assert!(time_until(world, &readers, &[victim], false)? <= PROMISED);
+        while world.now() < until + 5 * SECOND {
+            world.run(STEP)?;
+            assert_eq!(dissent(world, &readers, &[victim], false), None);
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn an_answer_that_a_link_held_up_revives_no_dead_gatherer() -> Outcome {
+    assert_late_answers_revive_nobody(0)
+}
+
+#[test]
+fn an_answer_that_a_link_held_up_revives_no_dead_member_of_a_group() -> Outcome {
+    assert_late_answers_revive_nobody(2)
+}
+
 #[test]
 fn a_member_that_restarts_quickly_stays_alive() -> Outcome {
     play(10, |world| {

@@ -66,23 +66,14 @@ fn a_regions_return_costs_a_node_the_same_at_twice_the_size() -> Outcome {
     Guard::default().check_after(|world| cut_off(world, 1), heal)
 }
 
-/// Those that return may try each other once, which the next test shows.
 #[test]
-fn a_thirds_return_costs_a_node_the_same_at_twice_the_size_but_for_a_try_of_its_side() -> Outcome {
-    let event = |world: &mut World| {
-        let away = voterless(world, third(world));
-        heal(world)?;
-        let is_other = |(from, to): &(Host, Host)| !away.contains(from) || !away.contains(to);
-        world.network.dials.iter_mut().for_each(|it| it.retain(is_other));
-        Ok(())
-    };
-    Guard::default().check_after(|world| cut_off(world, third(world)), event)
+fn a_thirds_return_costs_a_node_the_same_at_twice_the_size() -> Outcome {
+    Guard::default().check_after(|world| cut_off(world, third(world)), heal)
 }
 
-/// It shows on about half of the seeds.
 #[test]
-fn known_issue_a_node_that_returns_dials_most_of_its_side() -> Outcome {
-    for seed in 0..20 {
+fn a_node_that_returns_does_not_dial_most_of_its_side() -> Outcome {
+    for seed in meshrow_seeds::seeds(0..4) {
         let world = &mut crowd(seed, 20, Guard::default().each)?;
         let away = voterless(world, third(world));
         cut_off(world, third(world))?;
@@ -90,11 +81,11 @@ fn known_issue_a_node_that_returns_dials_most_of_its_side() -> Outcome {
         heal(world)?;
         let dials = world.network.dials.take().unwrap();
         let dialled = |from: &Host| away.iter().filter(|to| dials.contains(&(*from, **to))).count();
-        if away.iter().any(|host| 5 * dialled(host) > 3 * away.len()) {
-            return Ok(());
-        }
+        let most = away.iter().map(dialled).max().unwrap();
+        println!("the busiest dials {most} of {}", away.len());
+        assert!(2 * most < away.len());
     }
-    panic!("none dialled so many");
+    Ok(())
 }
 
 #[test]

@@ -206,7 +206,7 @@ impl Liveness {
         }
         self.round_at = now + ROUND;
         node.overlay.set_bearings(far_voters(node), self.in_touch.is_some());
-        self.roll.tick(node, now);
+        self.roll.tick(node, now, if self.has_judged_all { self.dead() } else { BTreeSet::new() });
         self.choose_basis(node, now);
         self.name_suspects(node, now);
         self.has_rumours = self.in_touch.is_some_and(|since| now >= since + RUMOUR_TIME)

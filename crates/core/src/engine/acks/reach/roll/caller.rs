@@ -58,15 +58,33 @@ struct Member {
     /// Whom it then named.
     named: Vec<MemberId>,
     shunned_until: Micros,
+    /// When it last ceased to be present.
+    missed_at: Micros,
     /// When a frame of any kind last came from it.
     heard: Option<Micros>,
 }
 
 impl Member {
-    fn attend(&mut self, sent: Micros) {
-        if self.called.is_none_or(|at| at <= sent) || self.is_present != Some(true) {
+    /// Takes an answer to a call that was `sent` then, and says whether the member is now present.
+    ///
+    /// A link may have held that up since before the member died. So for one that is not present it must be
+    /// recent, or at least be to a later call if the link has a queue.
+    fn attend(&mut self, now: Micros, sent: Micros, is_queued: bool) -> bool {
+        let counts = match self.is_present {
+            Some(true) => self.called.is_none_or(|at| at <= sent),
+            _ => now < sent + if is_queued && sent >= self.missed_at { EXCUSE } else { DOUBT },
+        };
+        if counts {
             (self.is_present, self.called) = (Some(true), None);
         }
+        self.is_present == Some(true)
+    }
+
+    fn miss(&mut self, now: Micros) {
+        if self.is_present.replace(false) != Some(false) {
+            self.missed_at = now;
+        }
+        self.listed = None;
     }
 }
 
@@ -103,7 +121,7 @@ impl Caller {
                 (member.asked.1, member.gathered) = (None, None);
             }
             if is_absent {
-                (member.is_present, member.listed) = (Some(false), None);
+                member.miss(now);
             }
             match member.is_present {
                 Some(true) => _ = attendance.present.insert(id),
@@ -189,6 +207,7 @@ impl Caller {
 
     pub fn on_here(
         &mut self,
+        node: &Node,
         now: Micros,
         from: MemberId,
         (sent, holds): (Micros, u64),
@@ -199,7 +218,11 @@ impl Caller {
         let voter = self.voters.entry(from).or_default();
         *voter = (sent.max(voter.0), has_thin_link);
         let Some(sender) = self.members.get_mut(&from) else { return };
-        sender.attend(sent);
+        let region = node.durable.member(from).map(|it| &it.member_info.region);
+        let is_queued = has_thin_link
+            || node.overlay.has_thin_link(now)
+            || region.is_some_and(|it| node.overlay.is_link_full(it));
+        sender.attend(now, sent, is_queued);
         if present.is_empty() {
             return;
         }
@@ -210,11 +233,12 @@ impl Caller {
                 .members
                 .get_mut(&id)
                 .filter(|it| it.listed == Some(from) && !present.contains(&id));
-            dropped.into_iter().for_each(|it| (it.is_present, it.listed) = (Some(false), None));
+            dropped.into_iter().for_each(|it| it.miss(now));
         }
         for id in present {
-            if let Some(member) = self.members.get_mut(id) {
-                member.attend(sent);
+            if let Some(member) = self.members.get_mut(id)
+                && member.attend(now, sent, is_queued)
+            {
                 (member.listed, member.is_thin) = (Some(from), has_thin_link);
             }
         }

@@ -61,7 +61,11 @@ impl Gatherer {
         self.report(node, now, out);
     }
 
-    pub fn on_here(&mut self, now: Micros, from: MemberId, holds: u64) {
+    pub fn on_here(&mut self, now: Micros, from: MemberId, (sent, holds): (Micros, u64)) {
+        // A link may have held it up since before its sender died.
+        if now.checked_sub(sent).is_none_or(|age| age >= PRESENCE) {
+            return;
+        }
         if let (Some(member), Some(called_at)) = (self.members.get_mut(&from), self.called_at) {
             // The answer may have waited to be read, so its age is counted from the call.
             *member = Member { present_until: called_at + PRESENCE, called: None };
@@ -99,7 +103,7 @@ impl Gatherer {
         for (id, member) in &mut self.members {
             if is_due || self.speaker.has_news_for(*id) {
                 member.called.get_or_insert(now);
-                out.push((*id, Message::GroupCall { word: self.speaker.word_for(*id) }));
+                out.push((*id, Message::GroupCall { sent: now, word: self.speaker.word_for(*id) }));
             }
         }
     }

@@ -47,8 +47,10 @@ impl Roll {
         self.called_at.is_some_and(|at| now < at + LIFE)
     }
 
-    pub fn tick(&mut self, node: &mut Node, now: Micros) {
+    /// `dead` is whom this node has found dead since it last started or was cut off.
+    pub fn tick(&mut self, node: &mut Node, now: Micros, dead: BTreeSet<MemberId>) {
         let mut out = Outbox::new();
+        self.words.dead = dead;
         self.words.forget_old(now);
         self.gatherer.tick(node, now, &self.words, &mut out);
         self.send(node, now, out);
@@ -111,14 +113,14 @@ impl Roll {
                 }
             }
             Message::Here { sent, holds, present, has_thin_link } if sent <= now => {
-                self.caller.on_here(now, from, (sent, holds), &present, has_thin_link)
+                self.caller.on_here(node, now, from, (sent, holds), &present, has_thin_link)
             }
             Message::Here { .. } => {}
-            Message::GroupCall { word } => {
+            Message::GroupCall { sent, word } => {
                 let (holds, _) = self.words.take(now, Source::Gatherer(from), word);
-                out.extend(node.has_voice().then_some((from, Message::GroupHere { holds })));
+                out.extend(node.has_voice().then_some((from, Message::GroupHere { sent, holds })));
             }
-            Message::GroupHere { holds } => self.gatherer.on_here(now, from, holds),
+            Message::GroupHere { sent, holds } => self.gatherer.on_here(now, from, (sent, holds)),
         }
         self.send(node, now, out);
     }

@@ -6,7 +6,9 @@ use crate::control::digest;
 use crate::ids::{MILLI, MemberId, Micros, SECOND};
 use crate::wire::roll::Word;
 
-/// How long a word counts unless it is repeated.
+/// How long a word counts unless it is repeated. One that has missed a call comes from a caller that has moved on.
+const FRESH: Micros = 1250 * MILLI;
+/// How long after a call, or its answer, the next is expected.
 pub const LIFE: Micros = 2500 * MILLI;
 /// How long both ends remember which list the hearer has.
 const MEMORY: Micros = 10 * SECOND;
@@ -21,12 +23,15 @@ pub enum Source {
 
 /// What this node has heard.
 #[derive(Debug, Default)]
-pub struct Words(BTreeMap<Source, Heard>);
+pub struct Words {
+    heard: BTreeMap<Source, Heard>,
+    /// Those that it has found dead since it last started or was cut off.
+    pub dead: BTreeSet<MemberId>,
+}
 
 #[derive(Debug)]
 struct Heard {
     at: Micros,
-    changed: Micros,
     digest: u64,
     dead: BTreeSet<MemberId>,
 }
@@ -34,17 +39,15 @@ struct Heard {
 impl Words {
     /// Returns the digest of what it now has from there, and whether that is new.
     pub fn take(&mut self, now: Micros, from: Source, word: Option<Word>) -> (u64, bool) {
-        let known = self.0.get_mut(&from);
+        let known = self.heard.get_mut(&from);
         match (word, known) {
             (Some(word), Some(known)) if word.digest == known.digest => {
                 known.at = now;
                 (word.digest, false)
             }
             (Some(Word { digest, dead: Some(dead) }), _) => {
-                self.0.insert(
-                    from,
-                    Heard { at: now, changed: now, digest, dead: dead.into_iter().collect() },
-                );
+                self.heard
+                    .insert(from, Heard { at: now, digest, dead: dead.into_iter().collect() });
                 (digest, true)
             }
             (_, known) => (known.map_or(0, |it| it.digest), false),
@@ -52,19 +55,18 @@ impl Words {
     }
 
     /// Those that most words name. Each word has its own proof, but this way a slow voter holds up neither
-    /// a death nor a return. The latest news breaks a tie.
+    /// a death nor a return. A tie changes no verdict, since nothing tells which of two words is the older.
     pub fn combined(&self, now: Micros, counts: fn(Source) -> bool) -> Option<BTreeSet<MemberId>> {
-        let current = self.0.iter().filter(|(from, it)| counts(**from) && now < it.at + LIFE);
+        let current = self.heard.iter().filter(|(from, it)| counts(**from) && now < it.at + FRESH);
         let words = Vec::from_iter(current.map(|(_, it)| it));
-        let latest = words.iter().max_by_key(|it| it.changed)?;
         let mut votes = BTreeMap::<MemberId, usize>::new();
         words.iter().flat_map(|it| &it.dead).for_each(|id| *votes.entry(*id).or_default() += 1);
-        votes.retain(|id, votes| 2 * *votes + usize::from(latest.dead.contains(id)) > words.len());
-        Some(votes.into_keys().collect())
+        votes.retain(|id, votes| 2 * *votes + usize::from(self.dead.contains(id)) > words.len());
+        (!words.is_empty()).then(|| votes.into_keys().collect())
     }
 
     pub fn forget_old(&mut self, now: Micros) {
-        self.0.retain(|_, it| now < it.at + MEMORY);
+        self.heard.retain(|_, it| now < it.at + MEMORY);
     }
 }
 

@@ -275,12 +275,17 @@ fn signal_each(signal: Signal) {
 }
 
 /// Unlike [`signal_each`], it misses no process that is forked meanwhile. In a session of the guard's
-/// own, these groups hold no other process than itself.
+/// own, these groups hold no other process than itself. One that has another guard holds that one's
+/// command too, and so cannot be signalled as a whole.
 fn signal_groups(signal: Signal) {
-    let mut groups = Vec::from_iter(to_signal().iter().filter_map(|it| it.group));
-    groups.sort_by_key(|it| it.as_raw_nonzero());
-    groups.dedup();
-    for group in groups {
-        let _ = process::kill_process_group(group, signal);
+    let guards = descendants::all_but(&[]).into_iter().filter(|it| it.is_guard);
+    let (shared, mut done) = (Vec::from_iter(guards.map(|it| it.group)), Vec::new());
+    for it in to_signal() {
+        if shared.contains(&it.group) {
+            let _ = process::kill_process(it.id, signal);
+        } else if let Some(group) = it.group.filter(|group| !done.contains(group)) {
+            done.push(group);
+            let _ = process::kill_process_group(group, signal);
+        }
     }
 }

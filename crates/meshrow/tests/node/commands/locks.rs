@@ -213,10 +213,21 @@ fn a_commands_end_is_noticed_though_sigchld_was_blocked_at_the_start() {
     assert_eq!(Running(holder).status(), 3);
 }
 
-/// The inner `lock` is stopped, so a signal that reaches the job meanwhile has gone round it.
 #[test]
 fn a_signal_reaches_a_job_under_two_locks_only_through_the_inner_one() {
+    assert_signal_goes_through(&node(), "lock inner --ttl=3600");
+}
+
+#[test]
+fn a_signal_reaches_a_service_under_a_lock_only_through_its_lease_run() {
     let fleet = node();
+    let ddl = "CREATE TABLE t (lease TEXT PRIMARY KEY REFERENCES meshrow_leases ON DELETE CASCADE)";
+    fleet.n(0).migrate(ddl).ok();
+    assert_signal_goes_through(&fleet, "lease run --ttl=60");
+}
+
+/// The inner subcommand is stopped, so a signal that reaches the job meanwhile has gone round it.
+fn assert_signal_goes_through(fleet: &TestFleet, subcommand: &str) {
     let desk = Desk::at(&fleet.n(0));
     desk.put(
         "job",
@@ -224,7 +235,7 @@ fn a_signal_reaches_a_job_under_two_locks_only_through_the_inner_one() {
         for i in $(seq 1200); do [ -e end ] && break; sleep 0.1; done; echo > done",
     );
     let script = format!(
-        "trap 'echo > passed' USR1; {BINARY} lock inner --ttl=3600 -- sh job & echo $! > inner; wait; wait"
+        "trap 'echo > passed' USR1; {BINARY} {subcommand} -- sh job & echo $! > inner; wait; wait"
     );
     let (mut holder, _) = hold(&desk, "outer", "3600", &script, false);
     ["ready", "inner"].into_iter().for_each(|name| desk.await_words(name, "\n"));
@@ -238,6 +249,19 @@ fn a_signal_reaches_a_job_under_two_locks_only_through_the_inner_one() {
     kill_process(inner, Signal::CONT).unwrap();
     holder.status();
     assert_eq!(signals, "");
+}
+
+/// Like `timeout`, this wrapper catches the signal and leads a group.
+#[test]
+fn a_job_gets_a_signal_that_its_wrapper_keeps_to_itself() {
+    let fleet = node();
+    let desk = Desk::at(&fleet.n(0));
+    desk.put("job", "trap 'echo >> signals' HUP; all=$(seq 1200); echo > ready; for i in $all; do sleep 0.1; done");
+    let (holder, _) =
+        hold(&desk, "job", "3600", "exec setsid sh -c 'trap : HUP; sh job; :'", false);
+    desk.await_words("ready", "\n");
+    holder.signal(Signal::HUP);
+    desk.await_words("signals", "\n");
 }
 
 /// The wrapper is stopped at first, so that the two signals cannot merge into one.

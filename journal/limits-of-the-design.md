@@ -26,6 +26,9 @@ In one of them, a promise demands the very act that is wrong in the other. Where
 | [Several images revive a row](#images-that-decide) | Proved where they decide. Otherwise [one cause](bugs/mended_image_passes_on_a_sealed_off_branch.md) is fixed, and [no sweep has shown another](#not-proved) | As for any fork | As for any fork | Simulator |
 | [Two old disks clear each other](#not-proved) | **Not proved**, and not reproduced | Unknown | Unknown | Simulator |
 | [A fork goes unnoticed](bugs/fork_unnoticed_far_ahead.md) | **Fixed** | Both sides report the fork | Stranded writes | Unit tests |
+| [An agent dies behind a cut](#an-agent-that-dies-behind-a-cut) | Proved for a TTL of over 30 s. A trade-off for a shorter one | Its rows go at its TTL | Nothing is displaced | Simulator |
+| [A region is split](#a-region-that-is-split) | Proved | The verdicts change at the heal | Nothing is displaced | Simulator |
+| [A wrapper passes signals on](#a-wrapper-that-passes-signals-on) | Proved | Nothing | Nothing is displaced | Processes |
 
 ## A subscriber reads slowly
 
@@ -142,6 +145,22 @@ It must start in the second history, or any idle reader would keep it down. So i
 ## Frozen clocks
 
 A machine whose clocks all stood still for an hour is in the state of one that never stopped. That one must call itself fresh, and may not ask a peer before it answers.
+
+## An agent that dies behind a cut
+
+A region is cut off, and the other side hides its leases. In one history an agent lives, and will renew at the last moment of its TTL. In the other it has died just before the heal. No node can tell them apart until that TTL is over.
+
+In the first, the region must go on serving that agent. Copies must match within 30 s of the heal, so the other side shows it too, and therefore does in the second. With a shorter TTL, the region could hold its writes back until each agent had renewed. That would make every heal take up to a TTL.
+
+## A region that is split
+
+Most of a region is cut off from all others. In one history the rest of the region runs on. In the other it has lost power. The same frames reach the larger part in both, and in the second it must stop routing to the dead. So it calls them dead in the first too, as the voters do with any member beyond a cut.
+
+## A wrapper that passes signals on
+
+`timeout` catches a signal and passes it to its job. A shell with a trap catches it, and does not. From outside both are a process that catches the signal and waits for a child, and `/proc` does not say what a handler will do. Under the shell, the guard must signal the job, or that would never stop. So it does under `timeout` too.
+
+Waiting to see would only move the doubt, since a job that has had the signal may take any time to end.
 
 ## Not proved
 

@@ -31,8 +31,8 @@
 - A node had judged the members only at a moment with no open doubt. With a death each second, a restarted node never passed `max_stale`. A member that it has called alive now keeps that verdict while it is in doubt.
 - After a heal, deaths from the cut counted as verdicts, so a node could pass `max_stale` with a living member dead. That showed once, for 100 ms, and no test stages it.
 
-**What remains.** Most of a region, if cut off from the voters and from the rest of that region, calls that rest dead until the heal. A member that died while this node was away is NULL for about 4 s, during which plain health passes. A region of two cannot tell its neighbour's death from its own isolation.
+**What remains.** Most of a region, if cut off from the voters and from the rest of that region, calls that rest dead until the heal. [It cannot tell a cut from a death](../limits-of-the-design.md#a-region-that-is-split). A member that died while this node was away is NULL for about 4 s, during which plain health passes. A region of two cannot tell its neighbour's death from its own isolation.
 
-**Tests.** `liveness::*`, in the simulator's suite and on real processes.
+**Tests.** `liveness::*`, in the simulator's suite and on real processes. `known_issue_most_of_a_region_that_is_cut_off_calls_the_rest_dead_whether_it_is_or_not` shows the first limit.
 
 **The manual also advised** deleting rows whose heartbeats had expired, after a check of staleness. Sweepers that obeyed deleted 6 of 12 living agents at a heal: staleness speaks of the voters, and not of the row's owner. That advice is gone. So is the advice to send all claims for a value to one node, which holds only until that node is replaced or clients fail over.

@@ -358,6 +358,21 @@ fn a_minority_of_a_region_that_is_cut_off_calls_nobody_dead() {
     }
 }
 
+/// It must call them dead in the second history, and hears nothing from them in either.
+#[test]
+fn known_issue_most_of_a_region_that_is_cut_off_calls_the_rest_dead_whether_it_is_or_not() {
+    for has_died in [false, true] {
+        play_in_large_region(|world, home| {
+            let (readers, rest) = home.split_at(15);
+            world.isolate(readers);
+            rest.iter().filter(|_| has_died).for_each(|host| world.crash(*host));
+            world.run(40 * SECOND)?;
+            assert_all_say(world, readers, rest, false);
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_majority_of_a_large_region_sees_a_death_and_judges_again_after_the_heal() {
     play_in_large_region(|world, home| {

@@ -7,7 +7,7 @@ use std::ffi::OsString;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use meshrow_client::{Client, Error, Retry, Statement, Value, WriteReply, new_key};
+use meshrow_client::{Client, Error, Retry, Statement, Value, WriteOptions, WriteReply, new_key};
 use meshrow_schema::lexer::{Token, tokenize};
 use rustix::process::{Signal, getpid, set_child_subreaper};
 use tokio::sync::watch;
@@ -118,13 +118,19 @@ impl Lock<'_> {
         Statement::new(sql.replace("NOW", NOW), values.into_iter().chain(more.iter().cloned()))
     }
 
+    /// Most voters decide who holds a lock, so it does not wait for a strict node's further copy.
+    async fn execute(&self, statements: &[Statement]) -> Result<WriteReply, Error> {
+        let options = WriteOptions { strict: Some(false), ..WriteOptions::default() };
+        self.client.within(PATIENCE, self.client.execute_with(statements, &options)).await
+    }
+
     /// Gives the reply, and when its request was sent. It does no harm if `sql` runs twice.
     async fn send_until_answered(&self, sql: &str) -> Result<(WriteReply, Instant), Error> {
         let (mut retry, statements) =
             (Retry::at_most(GAP).after_answer(), [self.statement(sql, &[])]);
         loop {
             let sent = Instant::now();
-            match self.client.within(PATIENCE, self.client.execute(&statements)).await {
+            match self.execute(&statements).await {
                 Ok(reply) => return Ok((reply, sent)),
                 // Giving up would cost the lock, and the caller has a deadline.
                 Err(error) if sql == RENEW || retry.may_pass(&error) => retry.pause().await,
@@ -176,7 +182,7 @@ impl Lock<'_> {
             let take = self.statement(TAKE, &[i64::from(self.args.ttl).into(), holder, renewals]);
             let statements = [take, self.statement(LOOK, &[])];
             let outcome = match checked {
-                Ok(_) => self.client.within(PATIENCE, self.client.execute(&statements)).await,
+                Ok(_) => self.execute(&statements).await,
                 Err(error) => Err(error),
             };
             let error = match outcome {

@@ -267,6 +267,15 @@ fn holder(node: &Http, ttl: u32) -> (Child, u64) {
 }
 
 #[test]
+fn a_lock_needs_only_most_voters_on_strict_nodes_too() {
+    let fleet = TestFleet::up_with(3, 1, &["--strict"]);
+    let run = || lock(&fleet.n(0), "--wait 30", "true").wait().unwrap().code();
+    assert_eq!(run(), Some(0));
+    fleet.kill("n2").unwrap();
+    assert_eq!(run(), Some(0));
+}
+
+#[test]
 fn commands_under_one_lock_take_turns_with_rising_fences() {
     let (fleet, dir) = (TestFleet::up(3, 1), tempfile::tempdir().unwrap());
     let log = dir.path().join("log");

@@ -26,6 +26,8 @@ const REST: u32 = 10;
 const LONGEST_REST: Duration = Duration::from_secs(5);
 /// How much of the memory budget the records may take. Small requests are served until the node has 65%.
 const ZONE_PERCENT: usize = 40;
+/// How much they may take together with those that are about to replace them.
+const CHANGING_PERCENT: usize = 60;
 /// A connection that has not finished an exchange for this long is closed.
 const IDLE: Duration = Duration::from_secs(10);
 /// Room for a burst of some thousand questions, if the system allows it.
@@ -54,10 +56,11 @@ impl Dns {
         meshrow_dns::answer(self.0.read().as_ref().ok(), request, way)
     }
 
-    /// Fails unless there is room for the zone and so many bytes more.
-    fn check_room(&self, more: usize) -> Result<(), ApiError> {
-        let most = budget::memory() / 100 * ZONE_PERCENT;
-        if self.0.read().as_ref().map_or(0, Zone::bytes) + more <= most {
+    /// Fails unless there is room for the zone, and for so many bytes of records that are to go into it.
+    fn check_room(&self, coming: usize) -> Result<(), ApiError> {
+        let [most, both] = [ZONE_PERCENT, CHANGING_PERCENT].map(|it| budget::memory() / 100 * it);
+        let standing = self.0.read().as_ref().map_or(0, Zone::bytes);
+        if standing.max(coming) <= most && standing + coming <= both {
             return Ok(());
         }
         let error = format!(
@@ -148,6 +151,7 @@ async fn follow(node: &Node) -> Result<(), ApiError> {
                             .into_iter()
                             .for_each(|(row, record)| zone.set(row, record));
                     }
+                    node.dns().check_room(0)?;
                 }
                 _ => {}
             }

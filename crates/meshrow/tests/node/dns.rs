@@ -232,6 +232,35 @@ fn a_zone_that_outgrows_the_memory_budget_is_given_up_until_it_has_shrunk() {
 }
 
 #[test]
+fn a_zone_within_its_limit_answers_while_all_of_it_is_replaced() {
+    let server = Server::start_with(&["--memory-mb", "256"]);
+    let node = &server.node.http;
+    // About 23% of the budget.
+    let view = |ttl| {
+        format!(
+            "CREATE VIEW dns_records (name, type, value, ttl) AS SELECT id || '.large', 'TXT', text, {ttl} \
+             FROM texts UNION ALL SELECT 'web.fleet', 'A', '10.0.0.{ttl}', 5 WHERE 1000 IN (SELECT id FROM texts)"
+        )
+    };
+    node.migrate(&format!("CREATE TABLE texts (id INT PRIMARY KEY, text TEXT); {}", view(1))).ok();
+    let text = vec!["x".repeat(250); 240].join(" ");
+    for lot in 0..50 {
+        let insert =
+            format!("{} INSERT INTO texts SELECT {lot} * 20 + i, '{text}' FROM n", numbers(20));
+        eventually("it takes the rows", || node.write(&insert).status == 200);
+    }
+    server.await_addresses("web.fleet", &["10.0.0.1"]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| node.migrate(&format!("DROP VIEW dns_records; {}", view(2))).ok());
+        eventually("the new zone answers", || {
+            let (code, _, addresses) = server.ask("web.fleet");
+            assert_eq!(code, Rcode::NOERROR);
+            addresses == ["10.0.0.2"]
+        });
+    });
+}
+
+#[test]
 fn clients_heavy_subscriptions_leave_room_for_the_zone() {
     let server = Server::start_with(&["--memory-mb", "256"]);
     let http = &server.node.http;

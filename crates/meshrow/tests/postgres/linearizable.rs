@@ -96,3 +96,21 @@ async fn without_a_majority_only_reads_that_need_no_leader_go_on() {
     assert_eq!(state(b.batch_execute("SELECT * FROM accounts").await), "57000");
     send(&b, "UPDATE accounts SET balance = balance + 1").await;
 }
+
+#[tokio::test]
+async fn a_block_may_look_at_the_members_before_it_claims_and_is_told_if_it_joins_them() {
+    let (_cluster, a, b) = start().await;
+    for (client, begin) in [(&a, "SELECT id FROM users FOR UPDATE"), (&b, "SELECT 1")] {
+        let block = async |look: &str| {
+            send(client, &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {begin}")).await;
+            send(client, look).await;
+            send(client, "UPDATE users SET n = n + 1").await;
+            client.batch_execute("COMMIT").await
+        };
+        block("SELECT name FROM meshrow_members WHERE self").await.unwrap();
+        let refusal =
+            block("SELECT name FROM meshrow_members, users WHERE self").await.unwrap_err();
+        assert!(format!("{refusal:?}").contains("runs on the leader"), "{refusal:?}");
+        assert_ne!(state::<()>(Err(refusal)), "40001");
+    }
+}

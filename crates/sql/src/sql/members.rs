@@ -20,6 +20,11 @@ pub const MEMBERS_TABLE: &str = "meshrow_members";
 const COLUMNS: &CStr = meshrow_schema::MEMBERS_COLUMNS;
 
 /// In the order of their names.
+/// Why a statement fails [`without_own_view`].
+pub(crate) const OWN_VIEW: &str = "a write to a linearizable table runs on the leader, so it cannot \
+    read self, alive or rtt_ms of meshrow_members: query them first, with no other table, and pass \
+    the values";
+
 static ROWS: LazyLock<RwLock<Arc<[MemberRow]>>> = LazyLock::new(RwLock::default);
 
 thread_local! {
@@ -155,10 +160,7 @@ unsafe impl VTabCursor for Cursor {
         match column {
             0..4 => context.set_result([name, region, address, id][column as usize].as_str()),
             4 => context.set_result(*voter),
-            _ if IS_FOR_ANOTHER_NODE.get() => Err(Error::ModuleError(format!(
-                "a write to a linearizable table runs on the leader, so it cannot read self, alive \
-                 or rtt_ms of {MEMBERS_TABLE}: query them first, and pass the values"
-            ))),
+            _ if IS_FOR_ANOTHER_NODE.get() => Err(Error::ModuleError(OWN_VIEW.into())),
             5 => context.set_result(*alive),
             6 => context.set_result(*is_self),
             _ => context.set_result(*rtt_ms),

@@ -11,6 +11,7 @@ use rusqlite::Connection;
 
 use crate::error::conflict;
 use crate::sql::capture::Capture;
+use crate::sql::members::OWN_VIEW;
 use crate::sql::sandbox::{Interrupt, Sandbox, Visit};
 use crate::sql::script::{Touched, Witness};
 use crate::sql::turn::{Rivals, Turn};
@@ -324,10 +325,20 @@ impl<'a> Runner<'a> {
                 let is_contained = undone && !self.visit.is_rolled_back();
                 if is_contained { Ok(()) } else { Err(Error::Client(error)) }
             }
+            // No write changes how a node sees its peers, so a mere look at that needs no check.
+            Err(Error::Client(error)) if error.error.contains(OWN_VIEW) => {
+                let uses_rows = self.access_of(line)?.tables().next().is_some();
+                if uses_rows { Err(Error::Client(error)) } else { Ok(()) }
+            }
             Err(Error::Client(error)) => Err(Error::Client(seen.on_rerun(error, touched))),
             Ok(_) => Err(Error::Client(conflict())),
             Err(error) => Err(error),
         }
+    }
+
+    fn access_of(&mut self, line: &Line) -> Result<Arc<Access>> {
+        let fitted = self.schema.fit(&line.statement, line.made_for.as_deref(), &line.caller);
+        self.access(&fitted.map_err(Error::Client)?.sql)
     }
 
     /// Stops at the first that misses its count, since later ones may fail because of that.

@@ -319,6 +319,11 @@ impl Disk {
         }
     }
 
+    /// The name of a member that refuses a table, if this node may have the only right rows of that.
+    pub fn keeps_rows_for(&self) -> Option<String> {
+        self.with_fleet_state(|fleet_state| self.shared.disputes.lock().held_for(fleet_state))
+    }
+
     /// Lets the log give up each origin's transactions up to a version that some peer holds. Call it
     /// as often as is convenient.
     pub fn note_on_peers(&self, find: impl FnOnce() -> BTreeMap<OriginId, u64>) {

@@ -22,6 +22,7 @@ use crate::client::barricade::Undecided;
 use crate::client::replies::clock::KeyClock;
 use crate::client::shown::Shown;
 use crate::directory::scratch_in;
+use crate::integrity::audit::disputes::Disputes;
 use crate::integrity::audit::refusals::Refusals;
 use crate::large::early::EarlyChange;
 use crate::large::preview::Merged;
@@ -62,6 +63,7 @@ pub struct Shared {
     pub shown: Shown,
     pub stats: Mutex<Stats>,
     pub refusals: Mutex<Refusals>,
+    pub disputes: Mutex<Disputes>,
     /// When the writer began its present work; `None` while it waits for some.
     pub busy_since: Mutex<Option<Instant>>,
     pub timeline: Mutex<Timeline>,
@@ -106,6 +108,7 @@ impl Shared {
         options.limits.before_bytes = options.history.before_bytes();
         Self {
             history: History::open(db_path.with_file_name(HISTORY), options.history),
+            disputes: Mutex::default(),
             refusals: Mutex::new(Refusals::load(&db_path)),
             log: Mutex::default(),
             advanced: Notify::new(),

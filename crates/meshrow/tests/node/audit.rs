@@ -183,6 +183,53 @@ fn a_tie_for_want_of_a_member_ends_when_that_returns() {
 }
 
 #[test]
+fn a_tie_ends_though_the_other_side_has_gone_unless_another_row_differs() {
+    for has_damage_too in [false, true] {
+        let fleet = filled(5, 2);
+        fleet.stop("n2,n3,n4").unwrap();
+        damage(&fleet, &[1], WRONG);
+        await_refusal_of(&fleet.n(0));
+        fleet.kill("n1").unwrap();
+        let other = format!("UPDATE items SET value = 'wrong' WHERE id = 2 AND {has_damage_too}");
+        damage(&fleet, &[0], &other);
+        fleet.start("n2,n3,n4").unwrap();
+        if has_damage_too {
+            eventually("it names the other row", || {
+                let status = fleet.n(0).status();
+                assert_eq!(status["diverged"], true);
+                status.to_string().contains("at the key (2)")
+            });
+        } else {
+            fleet.n(0).await_health();
+            assert_eq!(fleet.n(0).rows(ALL), json!([[1, 1], [2, 2]]));
+        }
+    }
+}
+
+fn await_refusal_of(node: &Http) {
+    eventually("it refuses the table", || refuses(node));
+}
+
+#[test]
+fn a_pass_crosses_between_the_sides_as_soon_as_a_cut_heals() {
+    let fleet = TestFleet::up_with(4, 1, &["--trust-disk"]);
+    // At its usual pace a pass over these takes ten minutes.
+    let tables = (0..300).map(|at| format!("CREATE TABLE t{at} (k PRIMARY KEY, v)"));
+    fleet.n(0).post("/v1/migrations", json!(Vec::from_iter(tables))).ok();
+    let for_each =
+        |sql: &str| Vec::from_iter((0..300).map(|at| sql.replace("{}", &format!("t{at}"))));
+    fleet.n(0).post("/v1/transactions", json!(for_each("INSERT INTO {} VALUES (1, 1)"))).ok();
+    fleet.converge();
+    fleet.all().iter().for_each(await_seal);
+    fleet.partition("n2,n3").unwrap();
+    damage(&fleet, &[2, 3], &for_each("UPDATE {} SET v = 2").join(";"));
+    // Meanwhile each finds the one peer that answers it.
+    assert_none_refuses(&fleet.all());
+    fleet.heal().unwrap();
+    fleet.all().iter().for_each(await_refusal_of);
+}
+
+#[test]
 fn a_refusal_outlasts_a_write_to_the_row_that_caused_it() {
     let fleet = filled(3, 1);
     damage(&fleet, &[1], WRONG);

@@ -102,7 +102,13 @@ impl Node {
         let disputed = "it refuses a table whose rows differ between nodes, and its own may be the right \
              ones; settle that with `meshrow choose`";
         let disputed = refused::is_any().then(|| disputed.into());
-        (stats.stranded > 0).then_some(stranded).or(stats.unsalvaged).or(disputed)
+        let needed = self.0.disk.keeps_rows_for().map(|name| {
+            format!(
+                "{name} refuses a table whose rows differ between nodes, and this node's may be the \
+                 right ones; settle that with `meshrow choose`"
+            )
+        });
+        (stats.stranded > 0).then_some(stranded).or(stats.unsalvaged).or(disputed).or(needed)
     }
 
     /// After this, no client is told of a write that the engine has not heard of.

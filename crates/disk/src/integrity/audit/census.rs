@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::ids::Address;
 use meshrow_schema::Catalog;
+use meshrow_store::Bound;
 
 use super::message::{Key, MAX_KEYS, Message, Question, Subject};
 use super::refusals::Refusal;
 use super::shown::Shown;
-use super::{Audit, REST};
+use super::{Audit, REST, SHORT_REST};
 use crate::Error;
 use crate::stranded::describe::literal;
 use crate::writer::command::ShowFile;
@@ -133,14 +134,19 @@ impl Audit<'_> {
         if self.run.shared.refusals.lock().has(subject.table) {
             return Ok(None);
         }
+        self.count_sides(subject, keys)
+    }
+
+    fn count_sides(&mut self, subject: Subject, keys: Vec<Key>) -> Result<Option<Census>, Error> {
         let Some(census) = self.take_census(subject, keys)? else { return Ok(None) };
-        if let Some((row, Count { members, with, against, .. })) = census.worst() {
+        if let Some((row, count @ Count { members, with, against, .. })) = census.worst() {
             let (key, example) = (in_words(&row.key), row.example.as_deref().unwrap_or_default());
             let reason = format!(
                 "of {members} members, {with} have its row at the key {key} and {against} have \
                  another: {example}"
             );
-            self.refuse(subject.table, Refusal { reason, witness: Some(row.key.clone()) })?;
+            let (witness, is_tentative) = (Some(row.key.clone()), !count.is_final());
+            self.refuse(subject.table, Refusal { reason, witness, is_tentative })?;
         }
         Ok(Some(census))
     }
@@ -161,27 +167,59 @@ impl Audit<'_> {
     }
 
     /// Serves a table again once members that were silent have shown this node's side to be the
-    /// majority. A difference that has merely ended lifts nothing, since other rows may have one.
+    /// majority. If the difference has merely ended, other rows may have one. So that lifts only a
+    /// tentative refusal, and only once every row has proved equal to a serving member's.
     pub(super) fn review_refusals(&mut self, catalog: &Catalog) -> Result<(), Error> {
         if self.run.shared.refusals.lock().fit_to(catalog) {
             self.run.ask(ShowFile)?;
         }
-        if self.recounted.elapsed() < REST + RECOUNT_FOR_MEMBER * self.peers.len() as u32 {
+        if self.recounted.elapsed() < self.recount_time() {
             return Ok(());
         }
         let witnesses = self.run.shared.refusals.lock().witnesses();
-        for (table, key) in witnesses {
+        for (table, key, is_tentative) in witnesses {
             let subject = Subject::of(catalog, table);
             let Some(census) = self.take_census(subject, vec![key])? else { continue };
             self.warn_others(subject, &census);
             let count = census.count(&census.rows[0]);
-            if count.is_majority() && count.against > 0 {
+            if count.is_majority()
+                && (count.against > 0 || is_tentative && self.has_rows_of_one(subject, &census)?)
+            {
                 self.place.hurry();
                 self.accept(table)?;
             }
         }
         self.recounted = Instant::now();
         Ok(())
+    }
+
+    pub(super) fn recount_time(&self) -> Duration {
+        REST + RECOUNT_FOR_MEMBER * self.peers.len() as u32
+    }
+
+    /// Compares the whole table with a member that the census has heard. A row that differs is counted, and
+    /// may become the witness.
+    fn has_rows_of_one(&mut self, subject: Subject, census: &Census) -> Result<bool, Error> {
+        let disputes = self.run.shared.disputes.lock();
+        let serving = census.rows[0].agrees.keys().filter(|peer| !disputes.is_refusing(**peer));
+        let (peer, mut after) = (fastrand::choice(Vec::from_iter(serving.copied())), Bound::new());
+        drop(disputes);
+        while let Some(peer) = peer.filter(|_| self.is_active() && self.orders.is_empty()) {
+            let Some((until, keys)) = self.unequal_rows(peer, subject, &after)? else { break };
+            for keys in keys.chunks(MAX_KEYS) {
+                match self.contradictions(peer, subject, keys.into())? {
+                    Some(keys) if keys.is_empty() => {}
+                    Some(keys) => return self.count_sides(subject, keys).map(|_| false),
+                    None => return Ok(false),
+                }
+            }
+            if until.is_empty() {
+                return Ok(true);
+            }
+            after = until;
+            self.listen(SHORT_REST);
+        }
+        Ok(false)
     }
 
     fn take_census(

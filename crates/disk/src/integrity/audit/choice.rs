@@ -62,7 +62,10 @@ impl Audit<'_> {
             return Err(failure("it is not ready, or the fleet has yet to switch to format 6"));
         }
         match order {
-            Order::Accept { table } => self.accept(table).map(|()| Outcome::default()),
+            Order::Accept { table } => {
+                self.run.shared.disputes.lock().note_choice(table);
+                self.accept(table).map(|()| Outcome::default())
+            }
             Order::Take { table, from, time } => {
                 let file = displaced::path(&self.run.shared.db_path, time);
                 let rows = self.take_table(table, from, &file)?;
@@ -113,7 +116,7 @@ impl Audit<'_> {
             }
             if std::mem::take(&mut is_clean) && *taken == 0 {
                 let reason = "a choice of another node's rows has not finished".into();
-                self.refuse(subject.table, Refusal { reason, witness: None })?;
+                self.refuse(subject.table, Refusal { reason, witness: None, is_tentative: false })?;
             }
             let Some((_, mut answers)) = self.hear(from, subject, &keys)? else { return Ok(None) };
             // The first had all the room. Each other row that had none is first in a later look.
@@ -132,7 +135,7 @@ impl Audit<'_> {
 
     /// Looks at these rows until some prove wrong, or each has proved equal. A node that took "not yet
     /// comparable" for equal would keep its wrong row, and then give it to others.
-    fn contradictions(
+    pub(super) fn contradictions(
         &mut self,
         from: Address,
         subject: Subject,

@@ -43,6 +43,8 @@ pub enum Message {
     /// On these rows, the sender has found the receiver's side not to be the larger. The receiver
     /// counts for itself.
     Warning(Subject, Vec<Key>),
+    /// All the tables that the sender refuses. Format 7 brought it.
+    Refusing(Vec<TableId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

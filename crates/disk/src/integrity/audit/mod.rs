@@ -12,7 +12,7 @@
 //! | `peers` | Whom it compares with |
 //! | `compare`, `shown` | Proving that a row differs from a peer's |
 //! | `census` | Counting the sides |
-//! | `refusals` | The tables that this node refuses |
+//! | `refusals`, `disputes` | The tables that this node refuses, and those that others do |
 //! | `choice`, `displaced` | Taking the rows of the side that an operator has chosen |
 //! | `message`, `place` | What peers say to each other, and how far a pass has come |
 
@@ -20,6 +20,7 @@ mod census;
 pub(crate) mod choice;
 pub(crate) mod compare;
 mod displaced;
+pub mod disputes;
 pub(crate) mod message;
 mod peers;
 mod place;
@@ -34,6 +35,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use meshrow_core::engine::{Channel, Lane};
 use meshrow_core::ids::Address;
+use meshrow_core::rows::TableId;
 use meshrow_schema::Catalog;
 use meshrow_store::{Bound, Readers};
 
@@ -53,6 +55,8 @@ const QUICK_REST: u32 = 2;
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 /// After this many peers in a row do not answer, the list is drawn up again.
 const MAX_SILENCES: u32 = 32;
+/// Other questions have lower ids. This one asks whether a peer that was passed over is back.
+const PROBE: u64 = 1 << 28;
 
 pub enum Input {
     Frame(Address, Bytes),
@@ -69,6 +73,8 @@ struct Audit<'a> {
     place: Place,
     /// When the sides were last counted again for the tables that it refuses.
     recounted: Instant,
+    /// The tables that it last told the others that it refuses, and when.
+    told: (Vec<TableId>, Instant),
     /// Rows on which a peer says that this node is not on the larger side, one lot for each table.
     warnings: Vec<(Subject, Vec<Key>)>,
     orders: VecDeque<(Order, Sender<Result<Outcome, Error>>)>,
@@ -86,6 +92,7 @@ pub fn run(run: &Run, inputs: Receiver<Input>) {
         stopped: false,
         place: Place::load(&run.shared.db_path, has_tables),
         recounted: Instant::now(),
+        told: (Vec::new(), Instant::now()),
         warnings: Vec::new(),
         orders: VecDeque::new(),
         missing_rows: 0,
@@ -150,6 +157,7 @@ impl Audit<'_> {
                 Some(until) => {
                     silences = 0;
                     self.place.advance(until);
+                    self.probe(subject);
                     let quick = (QUICK_REST * began.elapsed()).clamp(SHORT_REST, REST);
                     if self.place.is_quick() { quick } else { REST }
                 }
@@ -157,6 +165,13 @@ impl Audit<'_> {
             self.rest(rest);
         }
         Ok(())
+    }
+
+    /// It does not wait for the answers, so a peer that is down costs no time.
+    fn probe(&mut self, subject: Subject) {
+        let question = Question::Show { keys: Vec::new(), with_rows: false };
+        let probe = Message::Question(PROBE, subject, question);
+        self.peers.take_due_probes().into_iter().for_each(|peer| self.send(peer, &probe));
     }
 
     /// Gives the range's end, or `None` if it cannot be compared with this peer's now.
@@ -210,7 +225,7 @@ impl Audit<'_> {
         subject: Subject,
         question: Question,
     ) -> HashMap<Address, Option<Answer>> {
-        let (id, deadline) = (fastrand::u64(..1 << 28), Instant::now() + ANSWER_TIME);
+        let (id, deadline) = (fastrand::u64(..PROBE), Instant::now() + ANSWER_TIME);
         let question = Message::Question(id, subject, question);
         peers.iter().for_each(|peer| self.send(*peer, &question));
         let mut answers = HashMap::new();
@@ -250,6 +265,7 @@ impl Audit<'_> {
 
     /// Deals with the next input, if one comes in time. Gives it back if it is an answer.
     fn receive(&mut self, deadline: Instant) -> Option<(Address, u64, Option<Answer>)> {
+        self.tell_refusals();
         match self.inputs.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
             Ok(Input::Frame(from, frame)) => return self.on_frame(from, &frame),
             Ok(Input::Order(order, reply)) => self.orders.push_back((order, reply)),
@@ -261,7 +277,9 @@ impl Audit<'_> {
 
     fn on_frame(&mut self, from: Address, frame: &[u8]) -> Option<(Address, u64, Option<Answer>)> {
         match postcard::from_bytes(frame).ok()? {
+            Message::Answer(PROBE, Some(_)) => self.peers.on_return(from),
             Message::Answer(id, answer) => return Some((from, id, answer)),
+            Message::Refusing(tables) => self.on_refusing(from, tables),
             _ if !self.is_active() => {}
             Message::Question(id, subject, question) => {
                 let answer = message::answer(self.run, &self.readers, subject, question);

@@ -15,11 +15,16 @@ use meshrow_core::rows::TableId;
 const IN_ORDER: usize = 3;
 /// A peer that was outnumbered on a table is left out for this long, or each range might need a census.
 const LEAVE_OUT: Duration = Duration::from_secs(600);
+/// A peer may answer a probe and still fail each comparison, which costs several seconds.
+const PROBE_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Peers {
     /// The other members, in the order in which this pass tries them.
     order: Vec<Address>,
+    /// Those of them that have failed and not returned, the latest last.
+    passed: Vec<Address>,
+    probed: Option<Instant>,
     /// Until when each is left out.
     outnumbered: HashMap<(TableId, Address), Instant>,
 }
@@ -44,7 +49,7 @@ impl Peers {
             ring.swap(0, 1);
         }
         fastrand::shuffle(ring.get_mut(IN_ORDER..).unwrap_or_default());
-        self.order = ring;
+        (self.order, self.passed) = (ring, Vec::new());
         self.outnumbered.retain(|_, until| Instant::now() < *until);
     }
 
@@ -58,13 +63,34 @@ impl Peers {
 
     /// Gives `None` if all are known to differ on this table.
     pub fn next_for(&self, table: TableId) -> Option<Address> {
-        self.order.iter().copied().find(|peer| !self.outnumbered.contains_key(&(table, *peer)))
+        let untried = self.order.iter().filter(|peer| !self.passed.contains(peer));
+        untried
+            .chain(&self.passed)
+            .copied()
+            .find(|peer| !self.outnumbered.contains_key(&(table, *peer)))
     }
 
-    /// Tries all the others first, until the pass ends.
+    /// Tries all the others first, until that peer [returns](Self::on_return).
     pub fn pass_over(&mut self, table: TableId) {
         let next = self.next_for(table);
-        self.order.sort_by_key(|peer| Some(*peer) == next);
+        self.passed.retain(|peer| Some(*peer) != next);
+        self.passed.extend(next);
+    }
+
+    /// The first few that have been passed over, if it is time to ask whether they are back.
+    pub fn take_due_probes(&mut self) -> Vec<Address> {
+        if self.probed.is_some_and(|at| at.elapsed() < PROBE_EVERY) {
+            return Vec::new();
+        }
+        self.probed = Some(Instant::now());
+        let passed = self.order.iter().filter(|peer| self.passed.contains(peer));
+        passed.take(IN_ORDER).copied().collect()
+    }
+
+    /// It takes its place again at once. Otherwise a short cut would close the ring around each side for
+    /// the rest of the pass.
+    pub fn on_return(&mut self, peer: Address) {
+        self.passed.retain(|it| *it != peer);
     }
 
     pub fn leave_out(&mut self, table: TableId, peers: impl Iterator<Item = Address>) {

@@ -23,6 +23,10 @@ pub struct Refusal {
     pub reason: String,
     /// The row whose sides were counted, if that was the cause.
     pub witness: Option<Key>,
+    /// Members that did not answer could have turned that count. The file lists these after all the
+    /// refusals, where 0.6.0 does not look.
+    #[serde(skip)]
+    pub is_tentative: bool,
 }
 
 pub struct Refusals {
@@ -33,17 +37,24 @@ pub struct Refusals {
     is_saved: bool,
 }
 
+fn decode(bytes: &[u8]) -> Option<BTreeMap<TableId, Refusal>> {
+    let (mut tables, tentative): (BTreeMap<TableId, Refusal>, Vec<TableId>) =
+        read_checked(bytes).or_else(|| Some((read_checked(bytes)?, Vec::new())))?;
+    tables.iter_mut().for_each(|(id, it)| it.is_tentative = tentative.contains(id));
+    Some(tables)
+}
+
 impl Refusals {
     /// A file that cannot be read may have named any table.
     pub fn load(db_path: &Path) -> Self {
         let path = db_path.with_file_name(FILE);
         let tables = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Some(BTreeMap::new()),
-            bytes => bytes.ok().and_then(|bytes| read_checked(&bytes)),
+            bytes => bytes.ok().and_then(|bytes| decode(&bytes)),
         };
         let tables = tables.unwrap_or_else(|| {
             let reason = format!("{} cannot be read", path.display());
-            [(EVERY_TABLE, Refusal { reason, witness: None })].into()
+            [(EVERY_TABLE, Refusal { reason, witness: None, is_tentative: false })].into()
         });
         refused::set(tables.keys().copied().collect());
         Self { path, tables, names: BTreeMap::new(), is_saved: true }
@@ -57,8 +68,16 @@ impl Refusals {
         self.tables.contains_key(&table)
     }
 
-    pub fn witnesses(&self) -> Vec<(TableId, Key)> {
-        self.tables.iter().filter_map(|(id, it)| Some((*id, it.witness.clone()?))).collect()
+    pub fn tables(&self) -> Vec<TableId> {
+        self.tables.keys().copied().collect()
+    }
+
+    /// Also says whether each is [tentative](Refusal::is_tentative).
+    pub fn witnesses(&self) -> Vec<(TableId, Key, bool)> {
+        self.tables
+            .iter()
+            .filter_map(|(id, it)| Some((*id, it.witness.clone()?, it.is_tentative)))
+            .collect()
     }
 
     /// One for each table.
@@ -100,7 +119,9 @@ impl Refusals {
         let was_empty = self.is_empty() && self.is_saved;
         change(&mut self.tables);
         if !(was_empty && self.is_empty()) {
-            self.is_saved = write_checked(&self.path, &self.tables).is_ok();
+            let tentative = self.tables.iter().filter(|it| it.1.is_tentative).map(|it| *it.0);
+            self.is_saved =
+                write_checked(&self.path, &(&self.tables, Vec::from_iter(tentative))).is_ok();
             refused::set(self.tables.keys().copied().collect());
         }
     }
@@ -129,5 +150,23 @@ impl Audit<'_> {
         refusals.change(|tables| _ = tables.remove(&table));
         drop(refusals);
         self.run.ask(ShowFile)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn this_release_and_the_last_read_each_others_files() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, reason) = (dir.path().join(FILE), "why".into());
+        let tables = BTreeMap::from([(7, Refusal { reason, witness: None, is_tentative: true })]);
+        write_checked(&path, &tables).unwrap();
+        assert!(!decode(&fs::read(&path).unwrap()).unwrap()[&7].is_tentative);
+        write_checked(&path, &(&tables, vec![7 as TableId])).unwrap();
+        let bytes = fs::read(&path).unwrap();
+        assert!(decode(&bytes).unwrap()[&7].is_tentative);
+        assert_eq!(read_checked::<BTreeMap<TableId, Refusal>>(&bytes).unwrap()[&7].reason, "why");
     }
 }

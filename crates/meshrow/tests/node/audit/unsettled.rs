@@ -4,7 +4,7 @@ use meshrow_fleet::Bottleneck;
 use serde_json::json;
 
 use super::{ALL, WRONG, await_refusals, choose, damage, filled, refuses};
-use crate::harness::{TestFleet, numbers};
+use crate::harness::{TestFleet, eventually, numbers};
 
 #[test]
 fn a_node_that_may_have_the_only_right_rows_does_not_leave_before_a_choice() {
@@ -15,6 +15,28 @@ fn a_node_that_may_have_the_only_right_rows_does_not_leave_before_a_choice() {
     choose(&fleet.n(0), "n0");
     fleet.n(0).post("/v1/leave", "").ok();
     assert_eq!(fleet.n(1).rows(ALL), json!([[1, 1]]));
+}
+
+#[test]
+fn no_voter_is_let_go_while_another_member_refuses_a_table() {
+    let fleet = filled(3, 1);
+    crate::members::await_voters(&fleet, 3);
+    damage(&fleet, &[2], WRONG);
+    await_refusals(&fleet, &[2]);
+    for name in ["n0", "n1"] {
+        let log = fleet.node(name).unwrap().log;
+        eventually("it has heard", || {
+            std::fs::read_to_string(&log).unwrap().contains("refuses a table")
+        });
+    }
+    for sound in [0, 1] {
+        fleet.n(sound).post("/v1/leave", "").refused(409, "conflict", "n2 refuses a table");
+    }
+    assert_eq!(fleet.stop("n1").unwrap().clean_stops, 0);
+    fleet.start("n1").unwrap();
+    assert_eq!(choose(&fleet.n(0), "n0")["complete"], true);
+    fleet.n(0).post("/v1/leave", "").ok();
+    assert_eq!(fleet.n(2).rows(ALL), json!([[1, 1]]));
 }
 
 #[test]

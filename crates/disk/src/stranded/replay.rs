@@ -78,7 +78,7 @@ pub struct Replay {
     rivals: Option<Arc<Mutex<Rivals>>>,
     /// Only if it is forced, and a damaged copy of some of the list has been replayed.
     mending: Option<Arc<Mutex<Mending>>>,
-    /// It adds the row that a table refuses.
+    /// The rows to leave out. A joined list adds each that a table refuses.
     refusals: Arc<Mutex<Refusals>>,
     /// The effects that it lacks, since a table has refused their rows.
     left: Vec<Left>,
@@ -116,7 +116,9 @@ impl Replay {
                 let (rows, is_unchecked) = (self.rows.clone(), self.is_unchecked);
                 match db.adopt_local(Local { rows, is_unchecked, ..Local::default() }, stamp) {
                     Err(meshrow_store::Error::Unappliable(why)) => {
-                        self.note_refusal(db, &why)?;
+                        if self.is_joined {
+                            self.note_refusal(db, &why)?;
+                        }
                         format!("{REFUSED}: {why}")
                     }
                     outcome => {
@@ -222,13 +224,13 @@ impl Stranded<'_> {
                     is_joined: are_joined,
                     rivals: rivals.clone(),
                     mending: mending.clone(),
+                    refusals: Arc::clone(&refusals),
                     turn,
                     ..Replay::default()
                 };
                 // A joined list is the only unit, and may be tried again.
-                match are_joined {
-                    true => replay.refusals = Arc::clone(&refusals),
-                    false => replay.skipped = Arc::clone(&skipped),
+                if !are_joined {
+                    replay.skipped = Arc::clone(&skipped);
                 }
                 let mut replay = self.with_rows(replay, unit, &fitter, &bases, &swept)?;
                 let left = std::mem::take(&mut replay.left);
@@ -254,7 +256,7 @@ impl Stranded<'_> {
                     answer => answer,
                 };
                 let mut known = 0;
-                while answer.is_err() && refusals.lock().len() > known {
+                while are_joined && answer.is_err() && refusals.lock().len() > known {
                     known = refusals.lock().len();
                     let (_, lacks, again) = submit(unit, None)?;
                     (left, answer) = (lacks.1, again());
@@ -495,7 +497,7 @@ impl Stranded<'_> {
     ) -> Result<Replay, Error> {
         let mut spool = Spool::new(self.shared.scratch());
         let (mut writer, mut buffer) = (EffectWriter::default(), Vec::new());
-        let refusals = replay.refusals.lock().clone();
+        let refusals = Arc::clone(&replay.refusals);
         replay.written = unit[0];
         for &stamp in unit {
             if replay.firsts.iter().all(|it| it.origin != stamp.origin) {
@@ -523,9 +525,11 @@ impl Stranded<'_> {
                             Bearing::LeftOut => return Ok(()),
                         }
                         let row = row_in(fitter.catalog, &effect);
-                        match (row.and_then(|it| refusals.get(&it)).cloned(), source) {
+                        match (row.and_then(|it| refusals.lock().get(&it).cloned()), source) {
                             (None, _) => writer.write(effect, &mut buffer),
-                            (Some(reason), Source::Known(basis)) if basis.is_unproven => {
+                            (Some(reason), Source::Known(basis))
+                                if basis.is_unproven && replay.is_joined =>
+                            {
                                 replay.left.push(Left { written: stamp, rowid, reason });
                             }
                             // A sound transaction stays whole.

@@ -1,9 +1,10 @@
 //! A flipped bit or a failed sync, which a checkpoint, a scrub or a stop is the first to meet.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use meshrow_file::file::mapped::Mapped;
 use meshrow_store::{Database, Result};
@@ -195,6 +196,34 @@ fn the_pages_that_a_failed_sync_may_have_lost_are_written_again_before_the_file_
         let _db = Database::open(&dir.path().join("data.db")).unwrap();
         assert!(written() - before >= 500 * PAGE, "{}", written() - before);
     }
+}
+
+/// The test puts the old pages back, as the kernel does when it drops those that it could not write.
+#[test]
+fn known_issue_that_an_open_reader_gets_old_pages_after_a_failed_sync() {
+    let mut site = Site::new(false);
+    let path = site.dir.path().join("data.db");
+    site.db.admit_readers().unwrap();
+    let on_disk = read(&path);
+    [Step::Commit, Step::Checkpoint].into_iter().for_each(|step| site.take(step).unwrap());
+    let mut program = Command::new("sqlite3");
+    program.args(["-batch", "-readonly", "-init", "/dev/null"]).arg(&path);
+    let mut program = program.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(program.stdout.take().unwrap()).lines();
+    let mut ask = || {
+        let select =
+            format!("SELECT substr(value, 1, 3) FROM _meshrow_meta WHERE key = '{}'", name(1));
+        writeln!(program.stdin.as_mut().unwrap(), "PRAGMA shrink_memory; {select};\n.print")
+            .unwrap();
+        String::from_iter(lines.by_ref().map(|it| it.unwrap()).take_while(|it| !it.is_empty()))
+    };
+    assert_eq!(ask(), "<1>");
+    site.suffer(Fault::FailedSync("data.db"));
+    site.db.close().unwrap_err();
+    let file = Mapped::open(&path).unwrap();
+    file.file().write_all_at(&on_disk[PAGE..], PAGE as u64).unwrap();
+    assert_eq!(ask(), "<0>");
+    program.wait().unwrap();
 }
 
 #[test]

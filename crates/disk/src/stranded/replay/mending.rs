@@ -1,8 +1,9 @@
 //! A forced replay of writes of which a damaged copy has been replayed already.
 //!
 //! It mends that copy's values and adds what that lacked. But the writes have had their turn, so
-//! it leaves alone whatever has been written since. A copy that is damaged too mends nothing: where
-//! the two differ, either may be right, so its row stays listed.
+//! it leaves alone whatever has been written since. A copy mends nothing if it is damaged too, or
+//! lacks a later write that the other had. Where the two differ, either may then be right, so that row
+//! stays listed.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -23,7 +24,8 @@ use crate::stranded::rivals::{for_each_row, logged, row_in};
 
 const UNKNOWN: &str = "a damaged copy of it has been replayed, and this node no longer knows what \
     has been written since; compare its rows by hand, then discard it";
-const DISPUTED: &str = "another damaged copy of it has been replayed, and a row differs there";
+const DISPUTED: &str =
+    "a damaged copy of it has been replayed, and a row differs there, which may be right or newer";
 
 /// What has become of the rows of such writes.
 #[derive(Default)]
@@ -37,6 +39,8 @@ pub struct Mending {
     replays: HashSet<HlcTimestamp>,
     /// For each write, the stamp of its damaged copy's replay, once the log has shown that.
     firsts: HashMap<HlcTimestamp, Option<HlcTimestamp>>,
+    /// The time of the latest write that those replays took, and that this node lacks.
+    lacked: Micros,
     coverage: Coverage,
     read_to: Position,
     /// The log has every change after this time that the node held when it was read.
@@ -53,9 +57,10 @@ struct Row {
     replaced: HlcTimestamp,
     /// The latest update of each column there.
     assigned: HashMap<ColumnId, HlcTimestamp>,
-    /// What this node's copies make of it, if any of those is damaged too.
-    doubted: Option<Image>,
-    /// What the damaged copies that were replayed made of it. Only a doubted row needs that.
+    /// What this node's copies make of it, and whether any of those is damaged too.
+    own: Image,
+    is_damaged: bool,
+    /// What the copies that were replayed made of it.
     replayed: Image,
 }
 
@@ -94,15 +99,16 @@ impl Mending {
         self.firsts.insert(written, None);
         let row = self.rows.entry(row).or_default();
         row.writes.push(written);
-        if !is_sound || row.doubted.is_some() {
-            row.doubted.get_or_insert_default().add(effect);
-        }
+        row.is_damaged |= !is_sound;
+        row.own.add(effect);
     }
 
-    /// The rows for which two damaged copies have different values, each with the reason to leave it out.
+    /// The rows on which this copy cannot overrule the other, each with the reason to leave it out.
     pub fn disputes(&self) -> impl Iterator<Item = (u64, String)> {
-        let is_disputed =
-            |row: &Row| row.doubted.as_ref().is_some_and(|it| it.contradicts(&row.replayed));
+        let is_disputed = |row: &Row| {
+            (row.is_damaged || row.writes[0].time < self.lacked)
+                && row.own.contradicts(&row.replayed)
+        };
         self.rows.iter().filter(move |it| is_disputed(it.1)).map(|it| (*it.0, DISPUTED.into()))
     }
 
@@ -114,8 +120,7 @@ impl Mending {
             let is_replay = self.replays.contains(&stamp);
             for_each_row(&self.catalog, effects, |row, effect| {
                 match self.rows.get_mut(&row) {
-                    Some(row) if is_replay && row.doubted.is_some() => row.replayed.add(effect),
-                    Some(_) if is_replay => {}
+                    Some(row) if is_replay => row.replayed.add(effect),
                     Some(row) if effect.op == Op::Update => {
                         for column in effect.columns() {
                             let latest = row.assigned.entry(column).or_default();
@@ -147,6 +152,12 @@ impl Mending {
                 *first = Some(txn.stamp());
                 self.replays.insert(txn.stamp());
             }
+        }
+        if self.replays.contains(&txn.stamp()) {
+            // A list's mark, and the spans of whole origins, begin at 1.
+            let times = HashSet::<_>::from_iter(self.own.iter().map(|it| it.time));
+            let lacked = txn.replayed().filter(|it| it.first > 1 && !times.contains(&it.last));
+            self.lacked = lacked.map(|it| it.last).fold(self.lacked, Micros::max);
         }
     }
 

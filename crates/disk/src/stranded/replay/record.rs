@@ -143,11 +143,11 @@ pub fn as_damaged(write: HlcTimestamp) -> HlcTimestamp {
     HlcTimestamp { origin, ..write }
 }
 
-/// Names the writes in this `list` that were read from a damaged file, so that the replay of another copy
-/// can tell when they took effect. One that is left out altogether takes none.
+/// Names each write of a `list` that is damaged in any part, so that the replay of another copy can tell
+/// when they took effect. One that is left out altogether takes none.
 pub fn spans_of_damaged(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Result<Vec<Span>> {
     let mut names = Vec::new();
-    for write in damaged_of(conn, list)? {
+    for &write in if damaged_of(conn, list)?.is_empty() { &[] } else { list } {
         let is_taken = conn.prepare_cached(TAKEN)?.exists(columns(write))?;
         names.extend(is_taken.then(|| as_damaged(write)));
     }

@@ -139,3 +139,30 @@ fn the_replay_of_rows_that_were_left_out_does_not_stand_for_a_sound_copy_of_the_
     assert_eq!(replay(&author)["transactions"], 2);
     assert_eq!(author.rows(ALL), json!([[1, "first-row"], [2, "right-row"]]));
 }
+
+#[test]
+fn a_sound_copy_does_not_undo_a_later_write_that_only_the_damaged_one_had() {
+    let fleet = TestFleet::up(5, 1);
+    let (mate, author, dir) = (fleet.n(2), fleet.n(3), fleet.node("n2").unwrap().dir);
+    author.migrate("CREATE TABLE t (id INTEGER PRIMARY KEY, a)").ok();
+    fleet.converge();
+    fleet.partition("n2,n3").unwrap();
+    author.write("INSERT INTO t VALUES (1, 'first')").ok();
+    mate.rows_after(&author.write("INSERT INTO t VALUES (2, 'other')").token(), "SELECT 1");
+    fleet.kill("n3").unwrap();
+    mate.write("UPDATE t SET a = 'later' WHERE id = 1").ok();
+    mate.write("INSERT INTO t VALUES (3, 'right-row')").ok();
+    fleet.stop("n2").unwrap();
+    fs::remove_file(dir.join("log/0000000000000000.log")).unwrap();
+    flip_in(&dir.join("data.db"), b"right-row", 0, 1);
+    retire(&fleet, &["n2", "n3"]);
+    fleet.heal().and_then(|_| fleet.start("n2,n3")).unwrap();
+    await_stranded(&fleet, 2, 4);
+    await_stranded(&fleet, 3, 2);
+    fleet.converge();
+    assert_eq!(force(&mate)["transactions"], 4);
+    fleet.converge();
+    let outcome = force(&author);
+    assert_eq!(author.rows(ALL), json!([[1, "later"], [2, "other"], [3, "sight-row"]]));
+    assert_eq!([&outcome["transactions"], &outcome["skipped"]], [1, 1], "{outcome}");
+}

@@ -203,7 +203,8 @@ fn the_pages_that_a_failed_sync_may_have_lost_are_written_again_before_the_file_
 fn known_issue_that_an_open_reader_gets_old_pages_after_a_failed_sync() {
     let mut site = Site::new(false);
     let path = site.dir.path().join("data.db");
-    site.db.admit_readers().unwrap();
+    site.db.set_hidden(false).and_then(|()| site.db.admit_readers()).unwrap();
+    site.take(Step::Checkpoint).unwrap();
     let on_disk = read(&path);
     [Step::Commit, Step::Checkpoint].into_iter().for_each(|step| site.take(step).unwrap());
     let mut program = Command::new("sqlite3");

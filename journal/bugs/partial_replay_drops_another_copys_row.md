@@ -10,8 +10,10 @@
 
 **A trap.** With only that, the second copy would write its own flipped value over the first one's right value. Nothing says which of two damaged copies is right. So the second adds what the first lacked, and a row on which they differ stays in its list.
 
-**The same mistake elsewhere.** The last replay of a list named every origin up to its last settled write. That took in damaged writes which an earlier replay had settled, so a sound copy of those was dropped.
+**The same mistake elsewhere.** A write that was left out whole was named as if it had been replayed. Its real replay then passed for a client's later write, so a sound copy did not mend it.
+
+**A wrong guess.** We thought that a later replay would name an earlier one's damaged writes as sound, since it names each origin up to its last settled write. But a damaged file's times are given up at the salvage, and those spans begin after them.
 
 **What remains.** A replay by 0.6.0 still names only the stamps. And a node of 0.6.0 no longer takes a newer node's replay of a damaged list for its own, so `--force` there writes its copy again.
 
-**Tests.** `a_second_damaged_copy_adds_what_the_first_left_out_and_keeps_listed_what_differs` and `the_replay_of_rows_that_were_left_out_does_not_stand_for_a_sound_copy_of_the_rest`.
+**Tests.** `a_second_damaged_copy_adds_what_the_first_left_out_and_keeps_listed_what_differs` and `a_sound_copy_mends_a_row_that_was_left_out_and_replayed_later`.

@@ -238,7 +238,7 @@ impl Stranded<'_> {
                     remains::note(&self.conn, &left).map_err(plain)?;
                 }
                 (replay.spans, replay.carried) =
-                    self.names_of(unit, are_joined, (given_up, &fleet_state)).map_err(plain)?;
+                    self.names_of(unit, are_joined, given_up).map_err(plain)?;
                 let (len, is_partial) = (replay.rows.len(), replay.is_partial);
                 Ok::<_, ApiError>((len, (is_partial, left), self.submit(replay)?))
             };
@@ -278,8 +278,7 @@ impl Stranded<'_> {
             }
             if units.peek().is_none() && outcome.skipped == 0 {
                 if !are_joined {
-                    let fleet = self.shared.committed.lock().fleet_state.clone();
-                    self.note(record::spans_of_all(&self.conn, &all, &fleet).map_err(plain)?)?;
+                    self.note(record::spans_of_all(&self.conn, &all).map_err(plain)?)?;
                 }
                 record::forget_unlogged(&self.conn).map_err(plain)?;
             }
@@ -307,11 +306,11 @@ impl Stranded<'_> {
         &self,
         unit: &[HlcTimestamp],
         is_joined: bool,
-        (given_up, fleet): (u64, &FleetState),
+        given_up: u64,
     ) -> rusqlite::Result<(Vec<Span>, Vec<Span>)> {
         let (own, carried) = match is_joined {
             true => {
-                let all = record::spans_of_all(&self.conn, unit, fleet)?;
+                let all = record::spans_of_all(&self.conn, unit)?;
                 let damaged = record::spans_of_damaged(&self.conn, unit)?;
                 (
                     [vec![record::mark_of(&self.conn, unit)?], all, damaged].concat(),

@@ -163,11 +163,7 @@ pub fn is_sound(conn: &Connection, write: HlcTimestamp) -> rusqlite::Result<bool
 
 /// What has been replayed once all of this `list` has. That includes writes which were never listed,
 /// since they changed no row or later ones overwrote them.
-pub fn spans_of_all(
-    conn: &Connection,
-    list: &[HlcTimestamp],
-    fleet: &FleetState,
-) -> rusqlite::Result<Vec<Span>> {
+pub fn spans_of_all(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Result<Vec<Span>> {
     let first = given_up(conn)? + 1;
     let sql = "SELECT max(time), origin FROM (
         SELECT time, origin FROM effects UNION ALL SELECT time, origin FROM settled
@@ -176,14 +172,6 @@ pub fn spans_of_all(
     for end in conn.prepare(sql)?.query_map([], stamp_of)? {
         let end = end?;
         ends.extend((end.time >= first).then_some((end.origin, Span { first, ..Span::of(end) })));
-    }
-    // A damaged copy that an earlier replay took stands for no more than it did then.
-    let sql = "SELECT time, origin FROM settled WHERE time >= ?";
-    for write in conn.prepare(sql)?.query_map([first.cast_signed()], stamp_of)? {
-        let write = write?;
-        if fleet.is_replayed(as_damaged(write)) && !fleet.is_replayed(write) {
-            ends.remove(&write.origin);
-        }
     }
     let mut singles = Vec::new();
     for &write in list {

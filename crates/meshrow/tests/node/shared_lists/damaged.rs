@@ -125,7 +125,7 @@ fn a_second_damaged_copy_adds_what_the_first_left_out_and_keeps_listed_what_diff
 }
 
 #[test]
-fn the_replay_of_rows_that_were_left_out_does_not_stand_for_a_sound_copy_of_the_rest() {
+fn a_sound_copy_mends_a_row_that_was_left_out_and_replayed_later() {
     let writes = [(3, "(1, 'first-row')"), (2, "(2, 'right-row')")];
     let fleet = with_damaged_copies(&writes, &[("n2", b"right-row")]);
     let (mate, author) = (fleet.n(2), fleet.n(3));

@@ -147,7 +147,7 @@ impl Storage for Batch<'_> {
         let note = self.witness.note_for(txn, self.replica, || self.shared.time_of_day())?;
         let note = note.unwrap_or_default();
         self.replica.record(txn, &note)?;
-        self.replica.save_note(&note)?;
+        self.save_note(&note)?;
         // A shadow's batch writes nothing more, so the next one notes its schema.
         if self.prepared.is_none() {
             self.witness.note_schema(self.replica, || self.shared.time_of_day())?;
@@ -528,16 +528,21 @@ impl<'a> Batch<'a> {
         }
         (written.txn, written.bytes) = (Some(txn.id()), txn.encoded_len());
         let note = key.map(|key| key.note(&written)).transpose()?.unwrap_or_default();
-        if let Some(shadow) = self.prepared.as_mut().map(|it| &mut it.ready.staged.db) {
-            shadow.begin()?;
-            replies::save(shadow, &note)?;
-            shadow.commit()?;
-        } else {
-            self.replica.save_note(&note)?;
-        }
+        self.save_note(&note)?;
         self.replica.record(&txn, &note)?;
         self.rows += local.row_count;
         Ok(Done::Written(written, Some(txn)))
+    }
+
+    /// Keeps a log record's note, if it has one, in the file that the batch will show.
+    fn save_note(&mut self, note: &[u8]) -> Result<(), Error> {
+        let shadow = self.prepared.as_mut().filter(|_| !note.is_empty());
+        let Some(shadow) = shadow.map(|it| &mut it.ready.staged.db) else {
+            return self.replica.save_note(note);
+        };
+        shadow.begin()?;
+        replies::save(shadow, note)?;
+        Ok(shadow.commit()?)
     }
 
     /// Makes a slow write part of the batch.

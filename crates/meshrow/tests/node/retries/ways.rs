@@ -7,7 +7,7 @@ use meshrow_client::new_key;
 use serde_json::json;
 
 use super::{ADD, key_ahead_by};
-use crate::harness::{BINARY, Http, Reply, TestFleet, eventually};
+use crate::harness::{BINARY, Http, Reply, TestFleet, eventually, numbers};
 use crate::joining::{dir, mark_of, secret, take_image};
 use crate::linearizable::{BUMP, decided, fleet};
 use crate::process::{Process, meshrow};
@@ -199,6 +199,26 @@ fn a_schema_change_does_not_run_again_once_the_fleet_state_has_dropped_its_key()
         fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
     }
     assert_eq!(node.count(), 1);
+}
+
+/// Such a change is made on a shadow, where the key that it pushes out must then be saved.
+#[test]
+fn a_heavy_schema_change_keeps_the_key_that_it_pushes_out() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, key) = (fleet.n(0), new_key());
+    let create = "CREATE TABLE large (id INT PRIMARY KEY, value)";
+    migrate_keyed(&node, &key, create).ok();
+    node.write(&format!("{} INSERT INTO large SELECT i, randomblob(3000) FROM n", numbers(3000)))
+        .ok();
+    for at in 1..meshrow_core::fleet_state::MIGRATION_KEYS {
+        migrate_keyed(&node, &at.to_string(), "DROP TABLE IF EXISTS other").ok();
+    }
+    migrate_keyed(&node, &new_key(), "DROP TABLE large").ok();
+    for _ in 0..2 {
+        migrate_keyed(&node, &key, create).refused(409, "conflict", "committed already");
+        node.write(ADD).ok();
+        fleet.kill("n0").and_then(|_| fleet.start("n0")).unwrap();
+    }
 }
 
 #[test]

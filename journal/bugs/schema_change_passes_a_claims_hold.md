@@ -10,6 +10,6 @@
 
 **Cost.** Its node's claims that write plain rows wait for the vote, as plain writes do.
 
-**What remains.** If the vote's outcome is unknown, such claims go on, and the block may yet pass.
+**A second fault.** If the vote's outcome was unknown, the block gave its place up, and could still pass. A claim now also waits for every barricade whose migration has been made, and those outlast a restart. Like a plain write, it gets `no_majority` once the voters have been silent for 2 s.
 
-**Test.** `nor_do_claims_and_its_blocks_that_change_the_schema`.
+**Tests.** `nor_do_claims_and_its_blocks_that_change_the_schema` and `an_offered_migration_barricades_writes_across_restarts_until_it_is_settled`.

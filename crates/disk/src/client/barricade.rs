@@ -8,6 +8,7 @@
 //! is kept in a file until the outcome is known.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 use std::time::{Duration, Instant};
@@ -32,6 +33,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How often a new barricade looks whether the claims before it have ended.
 const LOOK_FOR_CLAIMS: Duration = Duration::from_millis(1);
+/// How often a claim looks whether the barricades before it are down.
+const LOOK_FOR_OUTCOME: Duration = Duration::from_millis(10);
 
 /// How a barricade's wait for other nodes stands.
 #[derive(Clone, Copy)]
@@ -261,15 +264,34 @@ pub fn admit(shared: &Shared, schema_number: u64, write: Write) -> Option<Write>
         if waited_since(write.since.max(since)) >= PATIENCE
             || waited_since(write.since) >= timeout.max(PATIENCE)
         {
-            let error = "this node waits for the voters to decide on its schema change; \
-                         nothing was written, so try again";
-            let _ = write.reply.send(Err(ApiError::new(Code::NoMajority, error)));
+            let _ = write.reply.send(Err(refusal()));
             return None;
         }
         barricades.look_at.get_or_insert_with(|| Instant::now() + LOOK_EVERY);
     }
     schedule.hold(write);
     None
+}
+
+/// Does the same for a claim that holds plain rows. It passes a barricade whose migration has yet to be made, since
+/// that waits for the claim.
+pub async fn admit_claim(shared: &Shared) -> Result<(), ApiError> {
+    let came = queue::now();
+    loop {
+        let schema_number = shared.schema_number.load(SeqCst);
+        let stalled_since = shared.queue.lock().barricades.stalled_since(schema_number);
+        match stalled_since {
+            None => return Ok(()),
+            Some(since) if queue::now() >= came.max(since) + PATIENCE => return Err(refusal()),
+            Some(_) => tokio::time::sleep(LOOK_FOR_OUTCOME).await,
+        }
+    }
+}
+
+fn refusal() -> ApiError {
+    let error = "this node waits for the voters to decide on its schema change; \
+                 nothing was written, so try again";
+    ApiError::new(Code::NoMajority, error)
 }
 
 /// A statement that only reads takes its place before the migration, and so need not wait.

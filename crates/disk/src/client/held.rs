@@ -9,6 +9,7 @@ use meshrow_store::{Hold, NamedRows, Request};
 use tokio::runtime::Handle;
 
 use crate::Disk;
+use crate::client::barricade;
 use crate::threads::shared::Shared;
 use crate::writer::queue::{Terms, Work};
 
@@ -28,6 +29,7 @@ impl Disk {
         let hold = self.shared.holds.for_claim(rows);
         poll_fn(|context| hold.poll(context.waker())).await;
         let held = HeldRows { shared: self.shared.clone(), hold: Some(hold) };
+        barricade::admit_claim(&self.shared).await?;
         await_turn(&self.shared).await.map(|()| held)
     }
 }

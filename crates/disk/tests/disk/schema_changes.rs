@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use meshrow_disk::{Options, Written};
 use meshrow_model::{ApiError, Code};
-use meshrow_store::{Line, Pin, Schema, Script, Statements};
+use meshrow_store::{Line, NamedRows, Pin, Schema, Script, Statements};
 use tempfile::tempdir;
 
 use crate::host::{Host, block_on};
@@ -96,10 +96,14 @@ fn an_offered_migration_barricades_writes_across_restarts_until_it_is_settled() 
     };
     let is_refused =
         |host: &Host, sql| host.write(sql).is_err_and(|it| it.code == Code::NoMajority);
-    assert!(is_refused(&host, raise));
+    // The leader would run such a claim on rows that the migration may yet change.
+    let holds_claims = |host: &Host| {
+        block_on(host.disk.hold(NamedRows::default())).is_err_and(|it| it.code == Code::NoMajority)
+    };
+    assert!(is_refused(&host, raise) && holds_claims(&host));
 
     let host = restart(host);
-    assert!(is_refused(&host, raise));
+    assert!(is_refused(&host, raise) && holds_claims(&host));
     assert!(is_refused(&host, "INSERT INTO other VALUES (1)"));
     host.write("SELECT * FROM t").unwrap();
 
@@ -107,6 +111,7 @@ fn an_offered_migration_barricades_writes_across_restarts_until_it_is_settled() 
     let host = restart(host);
     assert!(is_refused(&host, "DELETE FROM other"));
     block_on(host.disk.undecided()).settle();
+    assert!(!holds_claims(&host));
     host.write(raise).unwrap();
     let host = restart(host);
     host.write(raise).unwrap();

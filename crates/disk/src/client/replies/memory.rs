@@ -8,7 +8,8 @@ use meshrow_core::fleet_state::{FleetState, KeyMemory, Unjudged};
 use meshrow_core::ids::{MemberId, Micros, OriginId, SECOND};
 use meshrow_core::txn::Txn;
 use meshrow_model::{ApiError, Code, KEY_NOT_RUN};
-use meshrow_store::Database;
+use meshrow_schema::OUTCOMES;
+use meshrow_store::{Database, SchemaHistory};
 use rusqlite::Connection;
 use uuid::{Uuid, Variant, Version};
 
@@ -90,6 +91,7 @@ impl Witness {
                 // 0.6.0 kept nothing of the migrations' keys that it dropped.
                 memory.drop_before(now());
             }
+            note_dropped_outcomes(&mut memory, (&replica.db, fleet_state), now())?;
             memory.start(txn, self.is_latest, now(), fleet_state);
             return note_of(&memory).map(Some);
         }
@@ -108,6 +110,7 @@ impl Witness {
         else {
             return Ok(());
         };
+        note_dropped_outcomes(&mut memory, (&replica.db, fleet_state), now())?;
         memory.note_schema(fleet_state, now().max(fleet_state.clock()));
         replica.save_note(&note_of(&memory)?)
     }
@@ -130,6 +133,9 @@ impl Witness {
             // The node has not seen which migrations' keys were pushed out.
             memory.drop_before(now);
         }
+        if next.schema_stamp() != held.schema_stamp() {
+            note_dropped_outcomes(&mut memory, (db, held), now)?;
+        }
         if began.is_some() {
             memory.note_schema(next, now.max(next.clock()));
         }
@@ -138,6 +144,24 @@ impl Witness {
         }
         Ok(())
     }
+}
+
+/// Until format 7, a schema change of 0.6.0 drops the claims' outcomes if no linearizable table is left. The history of
+/// the schema does not say when that was, so this is called at each change and each start.
+fn note_dropped_outcomes(
+    memory: &mut KeyMemory,
+    (db, fleet_state): (&Database, &FleetState),
+    now: Micros,
+) -> Result<(), Error> {
+    if fleet_state.has_format_7() {
+        return Ok(());
+    }
+    let (names, present) = (SchemaHistory::names(db.connection())?, db.catalog().table(OUTCOMES));
+    let tables = names.tables.iter().filter(|it| it.names().any(|it| it == OUTCOMES));
+    if tables.count() > usize::from(present.is_some()) {
+        memory.drop_before(now);
+    }
+    Ok(())
 }
 
 /// Stands for the key of a write that ran under this node's name, and that a peer has brought. Its

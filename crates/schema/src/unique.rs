@@ -2,7 +2,7 @@
 
 use meshrow_values::Type;
 
-use crate::lexer::{Token, tokenize};
+use crate::lexer::{Token, quote, render, tokenize};
 use crate::syntax::{IndexSyntax, Tokens};
 use crate::{Affinity, Catalog, Column, Index, Table, TableText, TypeName};
 
@@ -79,6 +79,31 @@ impl<'c> UniqueKey<'c> {
         self.columns.iter().map(|it| it.0).filter(is_loose)
     }
 
+    /// A query that takes a row's primary key. It finds any other row that has the same values here, but for text
+    /// in place of a blob or the reverse. There is none if a term is an expression.
+    pub fn twin_query(&self, table: &'c Table) -> Option<String> {
+        (!self.has_expression).then_some(())?;
+        let condition = match self.index.filter(|_| self.is_partial) {
+            Some(index) => render(IndexSyntax::of(&tokenize(&index.sql)).ok()?.condition),
+            None => "1".into(),
+        };
+        let primary = Self::primary(table).columns.into_iter();
+        let own = primary.map(|it| format!("a.{} = ? COLLATE {}", quote(&it.0.name), it.1));
+        let (mut tests, mut kinds) = (Vec::from_iter(own), Vec::new());
+        for (column, collation) in &self.columns {
+            let name = quote(&column.name);
+            let values = match column.is_bytes() {
+                true => format!("a.{name}, CAST(a.{name} AS BLOB), CAST(a.{name} AS TEXT)"),
+                false => format!("a.{name}"),
+            };
+            tests.push(format!("b.{name} COLLATE {collation} IN ({values})"));
+            kinds.push(format!("(typeof(a.{name}) = 'blob') <> (typeof(b.{name}) = 'blob')"));
+        }
+        let rows = format!("(SELECT * FROM {} WHERE {condition})", quote(&table.name));
+        let (tests, kinds) = (tests.join(" AND "), kinds.join(" OR "));
+        Some(format!("SELECT 1 FROM {rows} a CROSS JOIN {rows} b WHERE {tests} AND ({kinds})"))
+    }
+
     /// The name that `UNIQUE` on these columns gets, unless it is taken.
     pub(crate) fn usual_name(&self, table: &Table) -> String {
         free_name(&table.name, self.columns.iter().map(|it| it.0.name.clone()), |_| false)
@@ -86,6 +111,13 @@ impl<'c> UniqueKey<'c> {
 }
 
 impl Column {
+    /// Whether the PostgreSQL port shows its text as bytes.
+    pub fn is_bytes(&self) -> bool {
+        let name = self.declared_type.as_bytes();
+        let has = |part: &[u8]| name.windows(part.len()).any(|it| it.eq_ignore_ascii_case(part));
+        has(b"BLOB") || has(b"BYTEA")
+    }
+
     pub(crate) fn type_on_port(&self) -> Option<Type> {
         Type::called_on_port(&TypeName::parse(&self.declared_type).name)
     }

@@ -25,7 +25,7 @@ pub use sql::before::{OldRow, OldRows};
 pub use sql::caller::refused;
 pub use sql::caller::{Caller, Grants, Role, Tables};
 pub use sql::describe::{Describer, Description};
-pub use sql::forwarded::{Decision, Forwarded, MAX_FORWARDED_BYTES};
+pub use sql::forwarded::{Decision, Forwarded, MAX_FORWARDED_BYTES, TOO_LATE};
 pub use sql::keyed::named::NamedRows;
 pub use sql::keyed::{ChangedKeys, Evaluation, Evaluators};
 pub use sql::leases::{check_leases, judge_leases_by};

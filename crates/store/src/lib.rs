@@ -46,8 +46,8 @@ pub use meshrow_sql::{
     MAX_FORWARDED_BYTES, MAX_STATEMENT_BYTES, MEMBERS_TABLE, MemberRow, Memo, Moment, NamedRows,
     Need, OldRow, OldRows, Passing, Pin, Readers, Record, Rehearsal, Rehearsals, Request, Rivals,
     Role, Route, Routing, RowSink, SCHEMA_CHANGED, Schema, Script, Seen, Sequencer, ShadowMaker,
-    SlowWrite, Statements, Step, Tables, Touch, Workspace, check_leases, claimed, judge_leases_by,
-    members, only_the_leader_writes, pin_members, refused, set_members, timed_out,
+    SlowWrite, Statements, Step, TOO_LATE, Tables, Touch, Workspace, check_leases, claimed,
+    judge_leases_by, members, only_the_leader_writes, pin_members, refused, set_members, timed_out,
 };
 use meshrow_sql::{read, sql, workspace};
 pub use meshrow_tables::{

@@ -275,20 +275,33 @@ fn known_issue_that_greatest_compares_a_views_times_among_text_as_text() {
 }
 
 #[test]
-fn known_issue_that_a_unique_blob_column_takes_text_beside_the_same_bytes() {
+fn a_unique_blob_column_takes_text_but_not_beside_the_same_bytes() {
     let (_cluster, mut client) = start();
     for sql in [
         "SET meshrow.dialect = sqlite",
-        "CREATE TABLE keys (owner TEXT PRIMARY KEY, hash BLOB UNIQUE)
-         WITH (consistency = 'linearizable')",
-        "INSERT INTO keys VALUES ('bob', 'abc')",
-        "RESET meshrow.dialect",
-        "INSERT INTO keys VALUES ('ann', 'abc')",
+        "CREATE TABLE keys (owner BLOB PRIMARY KEY, hash BLOB UNIQUE, zone INT, tag BLOB, live INT)
+         WITH (consistency = 'linearizable');
+         CREATE UNIQUE INDEX tags ON keys (zone, tag) WHERE live",
+        "INSERT INTO keys VALUES ('bob', 'abc', 1, 'a', 1), (x'63', x'64', 2, x'61', 1)",
+        "INSERT INTO keys VALUES ('dan', NULL, 1, x'61', 0)",
+        "UPDATE keys SET hash = CAST(hash AS BLOB) WHERE owner = 'bob'",
+        "UPDATE keys SET hash = 'abc' WHERE owner = 'bob'",
     ] {
         client.simple(sql).unwrap();
     }
-    check(&mut client, &[("SELECT hash FROM keys WHERE owner = 'ann'", r"\\x616263")]);
-    check(&mut client, &[("SELECT hash FROM keys WHERE owner = 'bob'", r"\\x616263")]);
+    for sql in [
+        "INSERT INTO keys (owner) VALUES ('c')",
+        "INSERT INTO keys (owner, hash) VALUES ('ann', 'd')",
+        "INSERT INTO keys (owner, hash) VALUES ('ann', 'e'), ('eve', x'65')",
+        "UPDATE keys SET zone = 2 WHERE owner = 'bob'",
+        "UPDATE keys SET live = 1 WHERE owner = 'dan'",
+    ] {
+        let error = format!("{:?}", client.simple(sql).err());
+        assert!(error.contains("23505"), "{sql}: {error}");
+    }
+    client.simple("RESET meshrow.dialect").unwrap();
+    client.simple("INSERT INTO keys (owner, hash) VALUES ('ann', 'abc')").unwrap_err();
+    check(&mut client, &[("SELECT count(*) FROM keys", "3")]);
 }
 
 #[test]

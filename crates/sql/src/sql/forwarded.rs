@@ -23,6 +23,8 @@ use crate::{
 
 /// The most that such a transaction may send, change or return.
 pub const MAX_FORWARDED_BYTES: usize = 1 << 20;
+/// The leader's refusal of one that has missed its [deadline](Forwarded::set_deadline).
+pub const TOO_LATE: &str = "nothing was written: the write reached the leader too late";
 
 #[derive(Serialize, Deserialize)]
 pub struct Forwarded {
@@ -34,6 +36,8 @@ pub struct Forwarded {
     /// It comes with a key, except from 0.6.0.
     #[serde(deserialize_with = "if_present")]
     pub(crate) secret: Option<Secret>,
+    #[serde(deserialize_with = "if_present")]
+    pub(crate) deadline: Option<Micros>,
 }
 
 /// A token's name and limits. Its own node keeps to its rate.
@@ -161,7 +165,12 @@ impl Forwarded {
             Ok::<_, ApiError>((Key { name: Key::name_of(text), statements, made }, secret))
         };
         let (key, secret) = key.map(hashed).transpose()?.unzip();
-        Ok(Self { sender, key, is_mixed, work, secret })
+        Ok(Self { sender, key, is_mixed, work, secret, deadline: None })
+    }
+
+    /// It then runs in no bundle whose stamp is later. A leader of 0.6.0 ignores that.
+    pub fn set_deadline(&mut self, deadline: Option<Micros>) {
+        self.deadline = deadline;
     }
 
     /// Whether it may read or write an ordinary table.

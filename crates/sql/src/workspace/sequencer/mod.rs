@@ -3,6 +3,7 @@
 //! It is a workspace on a recent commit, plus the bundles that this commit lacks. It moves to a newer commit often,
 //! and then makes the effects of those bundles again. So the node's writer neither waits for it nor works for it.
 
+mod bytes_and_text;
 mod knowledge;
 mod outcomes;
 mod saved;
@@ -16,10 +17,9 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::ids::{HlcTimestamp, Micros, TxnId};
-use meshrow_core::rows::{self, Effect, TableId, Value};
+use meshrow_core::rows::{self, Effect, TableId};
 use meshrow_core::term::{MAX_BUNDLE_BYTES, Ran, Request};
 use meshrow_model::{ApiError, Code};
-use meshrow_schema::Column;
 use meshrow_values::clock;
 
 pub use self::knowledge::{Keys, Lives};
@@ -31,7 +31,8 @@ use crate::sql::forwarded::{Json, Outcome, Sender};
 use crate::sql::members::without_own_view;
 use crate::sql::runner::Runner;
 use crate::{
-    Caller, Decision, Error, Forwarded, Limits, Local, MAX_FORWARDED_BYTES, Result, Route, refused,
+    Caller, Decision, Error, Forwarded, Limits, Local, MAX_FORWARDED_BYTES, Result, Route,
+    TOO_LATE, refused,
 };
 
 /// How long one transaction may work, and how long that may take on a busy machine.
@@ -299,7 +300,7 @@ impl Sequencer {
         let captured = it.capture.finish();
         let local = results.and_then(|results| Ok(Local { results, ..captured? }));
         let local = local.and_then(|local| refuse_leased_rows(it, &local).map(|()| local));
-        let local = local.and_then(|local| refuse_text_for_bytes(it, &local).map(|()| local));
+        let local = local.and_then(|local| bytes_and_text::check(it, &local).map(|()| local));
         let local = local.and_then(|local| match needs_claim {
             true => refuse_former_claim(it, request, &local).map(|()| local),
             false => Ok(local),
@@ -402,37 +403,6 @@ fn refuse_leased_rows(workspace: &Workspace, local: &Local) -> Result<()> {
     if workspace.tables.catalog().has_leases() && rows::decode(&local.rows)?.iter().any(is_leased) {
         let error = "a transaction that writes a linearizable table cannot insert a lease's rows";
         return Err(Error::client(Code::Forbidden, error));
-    }
-    Ok(())
-}
-
-/// SQLite tells text from a blob of the same bytes, and the PostgreSQL port does not. So each could be claimed.
-fn refuse_text_for_bytes(workspace: &Workspace, local: &Local) -> Result<()> {
-    let catalog = workspace.tables.catalog();
-    let is_bytes = |it: &Column| it.declared_type.eq_ignore_ascii_case("BYTEA");
-    let tables = catalog.tables.iter().filter(|it| it.is_linearizable());
-    for table in tables.filter(|it| it.columns.iter().any(is_bytes)) {
-        for effect in rows::decode(&local.rows)?.iter().filter(|it| it.table == table.id) {
-            let key = table.key_columns().zip(&effect.key);
-            let key = key.filter(|_| effect.op == rows::Op::Insert);
-            let cells =
-                effect.cells.iter().filter_map(|it| Some((table.column_by_id(it.0)?, &it.1)));
-            let is_claimed = |column: &Column| {
-                let mut unique = catalog.unique_keys(table).flat_map(|it| it.columns);
-                unique.any(|it| it.0.id == column.id)
-            };
-            if let Some((column, _)) = key.chain(cells).find(|(column, value)| {
-                is_bytes(column)
-                    && !matches!(value, Value::Blob(_) | Value::Null)
-                    && is_claimed(column)
-            }) {
-                let error = format!(
-                    "{}.{} is a unique BYTEA, and takes only blobs. Send one, or use CAST(… AS BLOB)",
-                    table.name, column.name
-                );
-                return Err(Error::client(Code::Constraint, error));
-            }
-        }
     }
     Ok(())
 }

@@ -32,6 +32,8 @@ pub(super) struct Forwarder {
     reviews_at: Micros,
     /// The last term that was found silent, and until when that counts.
     silent: Option<(OriginId, Micros)>,
+    /// Whether the last poll found a term to send to.
+    has_leader: bool,
     pub spread: Spread,
 }
 
@@ -58,9 +60,10 @@ struct Sent {
 }
 
 impl Participant {
-    /// Whether a request that follows these would wait for large writes to spread.
+    /// Whether a request that follows these would wait for a leader, or for large writes to spread.
     pub fn would_keep_back(&self, after: &[HlcTimestamp]) -> bool {
-        self.forwarder.spread.awaited(after).iter().any(|it| self.forwarder.spread.may_lack(it))
+        let Forwarder { has_leader, spread, .. } = &self.forwarder;
+        !has_leader || spread.awaited(after).iter().any(|it| spread.may_lack(it))
     }
 
     /// Gives up a request, which is still answered. True if it has not been sent, and so will never take effect.
@@ -120,6 +123,7 @@ impl Forwarder {
         }
         // What is never sent can be refused for certain.
         let term = term.filter(|it| self.silent_term(cx.now) != Some(it.id));
+        self.has_leader = term.is_some();
         let mut due = if term.is_some() { self.take_unsent() } else { Vec::new() };
         if cx.now >= self.reviews_at {
             self.reviews_at = cx.now + TICK / 2;

@@ -44,7 +44,7 @@ impl Database {
         waits: bool,
     ) -> Result<Local> {
         request.check(&local.results)?;
-        self.passing.1.admit(&local.rows)?;
+        self.passing.1.admit(&local.rows, Some(request), &self.schema)?;
         request.caller().charge(local.row_count, request.paid()).map_err(Error::Client)?;
         self.run_by_key += 1;
         let (alone_since, locks) = (request.alone_since(), request.locks().to_vec());

@@ -501,7 +501,7 @@ impl Database {
             Ok(Local { rows, .. }) => self
                 .replica
                 .check_alone(rows, request.and_then(Request::alone_since))
-                .and_then(|()| self.passing.1.admit(rows))
+                .and_then(|()| self.passing.1.admit(rows, request, &self.schema))
                 .and_then(|()| self.passing.admit(rows, &self.catalog))
                 .map(|()| results),
             Err(_) => Ok(results),

@@ -1,10 +1,12 @@
 //! The plain rows that a transaction may read or write, whatever the tables hold when it runs.
 
+use std::collections::BTreeMap;
+
 use foldhash::{HashMap, HashSet};
 use meshrow_core::rows::{Effect, TableId};
 use meshrow_model::{ApiError, Params, Statement, Value};
-use meshrow_schema::Catalog;
 use meshrow_schema::lexer::{Kind, tokenize};
+use meshrow_schema::{Catalog, RANDOM_UUID};
 
 use super::footprint::KeyHash;
 use super::formula::to_model;
@@ -12,7 +14,7 @@ use super::parse::{Plan, Term, Verb, plan};
 use super::run::as_sql;
 use super::{Calculator, MAX_COPIES, MAX_SQL_BYTES, Rules, stored};
 use crate::rows::cells::borrowed;
-use crate::{Request, Schema, Script, bound};
+use crate::{Request, Schema, Script, Touch, bound};
 
 /// Later statements count as using their whole tables.
 const MAX_STATEMENTS: usize = 256;
@@ -23,20 +25,25 @@ pub struct NamedRows {
     pub(crate) tables: Vec<TableId>,
     /// Each stands for the rows whose keys begin alike.
     beginnings: HashSet<u64>,
+    /// It only reads plain rows, so it comes before any write that changes those, unless that write reads what it
+    /// writes. Its tables are then the linearizable ones that it writes, and it names no rows.
+    pub(crate) only_reads: bool,
 }
 
 impl NamedRows {
-    /// Gives nothing unless the transaction may write a plain table.
+    /// For a transaction that uses a plain table. Gives nothing if it writes no table at all.
     pub fn of(request: &Request, schema: &Schema) -> Result<Option<Self>, ApiError> {
         let (catalog, routing) = (schema.catalog(), schema.routing());
         let plain = |name: &String| catalog.table(name).filter(|it| !it.is_linearizable());
-        let writes = |any, sql| {
-            Ok::<_, ApiError>(
-                any || routing.footprint(sql)?.written.iter().any(|it| plain(it).is_some()),
-            )
-        };
-        if !request.sql().try_fold(false, writes)? {
-            return Ok(None);
+        let mut written = BTreeMap::new();
+        for sql in request.sql() {
+            let table = routing.footprint(sql)?.written.as_ref().and_then(|it| catalog.table(it));
+            written.extend(table.map(|it| (it.id, it.is_linearizable())));
+        }
+        if written.values().all(|is_linearizable| *is_linearizable) {
+            let tables = Vec::from_iter(written.into_keys());
+            let named = Self { tables, only_reads: true, ..Self::default() };
+            return Ok(Some(named).filter(|it| !it.tables.is_empty()));
         }
         let script = if let Request::Script(script) = request { Some(script) } else { None };
         let (mut named, mut lines) = (Self::default(), script.into_iter().flat_map(Script::lines));
@@ -63,6 +70,17 @@ impl NamedRows {
         named.tables.sort_unstable();
         named.tables.dedup();
         Ok(Some(named))
+    }
+
+    /// Whether another request may read one of its tables.
+    pub(crate) fn is_read_by(&self, request: &Request, schema: &Schema) -> bool {
+        let (catalog, routing) = (schema.catalog(), schema.routing());
+        let is_its =
+            |name: &String| catalog.table(name).is_some_and(|it| self.tables.contains(&it.id));
+        request.statements().any(|it| {
+            routing.touch(it) != Ok(Touch::Nothing)
+                && routing.footprint(&it.sql).map_or(true, |it| it.tables.iter().any(is_its))
+        })
     }
 
     /// Whether this may change one of them.
@@ -99,11 +117,19 @@ pub(crate) fn keys(
         KeyHash::of(table.id, parts.map(borrowed)).0
     };
     let of_row = |row: &Vec<Term>| hash(&mut table.key.iter().map(|part| &row[part.position]));
+    // No other write can name such a row before it shows.
+    let may_meet = |row: &&Vec<Term>| !table.key.iter().any(|it| is_random_uuid(&row[it.position]));
     let hashes = match &plan.verb {
-        Verb::Insert(rows, _) => rows.iter().map(of_row).collect(),
+        Verb::Insert(rows, _) => rows.iter().filter(may_meet).map(of_row).collect(),
         Verb::Update(key) | Verb::Delete(key) => vec![hash(&mut key.iter())],
     };
     Some((table.id, hashes))
+}
+
+fn is_random_uuid(term: &Term) -> bool {
+    let Term::Formula(sql, _) = term else { return false };
+    let words = |sql| tokenize(sql).into_iter().filter(|it| !it.is_any(&["SELECT", "(", ")"]));
+    words(sql).map(|it| it.text).eq(words(RANDOM_UUID).map(|it| it.text))
 }
 
 /// A query with no subquery reads the rows that this would delete.
@@ -135,13 +161,14 @@ fn constant(plan: &Plan, params: &Params, term: &Term) -> Option<Value> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use meshrow_core::rows::{self, Op, encode};
 
     use super::*;
     use crate::{Error, Holds};
 
-    /// The rows, out of `t` 1 and 2 and `pairs` 1a, 1b and 2a, whose writes wait for a claim with this statement.
-    fn held_by(statement: impl Into<Statement>) -> String {
+    fn schema() -> Arc<Schema> {
         let ddl = [
             "CREATE TABLE t (k INT PRIMARY KEY, n)",
             "CREATE TABLE pairs (a INT, b TEXT, n, PRIMARY KEY (a, b))",
@@ -150,7 +177,12 @@ mod tests {
         ];
         let change = meshrow_schema::plan(&Catalog::default(), &ddl).unwrap();
         let conn = rusqlite::Connection::open_in_memory().unwrap();
-        let schema = Schema::new(meshrow_schema::apply(&conn, &change).unwrap());
+        Schema::new(meshrow_schema::apply(&conn, &change).unwrap())
+    }
+
+    /// The rows, out of `t` 1 and 2 and `pairs` 1a, 1b and 2a, whose writes wait for a claim with this statement.
+    fn held_by(statement: impl Into<Statement>) -> String {
+        let schema = schema();
         let given = vec!["DELETE FROM c".into(), "DELETE FROM log".into(), statement.into()];
         let named = NamedRows::of(&Request::Statements(given.into()), &schema).unwrap().unwrap();
         let holds = Holds::default();
@@ -162,7 +194,7 @@ mod tests {
             key.extend((!text.is_empty()).then(|| rows::Value::Text(text.into())));
             let table = schema.catalog().table(["t", "pairs"][text.len()]).unwrap().id;
             let effects = encode([Effect::new(table, Op::Delete, key, Vec::new())]);
-            matches!(holds.admit(&effects), Err(Error::Blocked))
+            matches!(holds.admit(&effects, None, &schema), Err(Error::Blocked))
         };
         Vec::from_iter(["1", "2", "1a", "1b", "2a"].into_iter().filter(waits)).join(" ")
     }
@@ -183,7 +215,22 @@ mod tests {
         ] {
             assert_eq!(held_by(sql), held, "{sql}");
         }
+        assert_eq!(held_by(&*format!("INSERT INTO t VALUES ({RANDOM_UUID}, 0), (2, 0)")), "2");
         assert_eq!(held_by(Statement::new("DELETE FROM t WHERE k = ?", [Value::Integer(2)])), "2");
+    }
+
+    #[test]
+    fn a_claim_that_only_reads_plain_rows_holds_up_just_the_writes_that_read_its_table() {
+        let (schema, holds) = (schema(), Holds::default());
+        let request = |sql: &str| Request::Statements(vec![sql.into()].into());
+        let claim = request("INSERT INTO c SELECT * FROM t");
+        let hold = holds.for_claim(NamedRows::of(&claim, &schema).unwrap().unwrap());
+        assert!(hold.poll(std::task::Waker::noop()).is_ready());
+        let table = schema.catalog().table("t").unwrap().id;
+        let effects = encode([Effect::new(table, Op::Delete, vec![1.into()], Vec::new())]);
+        let waits = |sql, rows: &[u8]| holds.admit(rows, Some(&request(sql)), &schema).is_err();
+        assert!(waits("DELETE FROM t WHERE k NOT IN (SELECT k FROM c)", &effects));
+        assert!(!waits("DELETE FROM t AS c", &effects) && !waits("SELECT * FROM c", &[]));
     }
 
     #[test]
@@ -196,6 +243,7 @@ mod tests {
             "UPDATE t SET n = (SELECT n FROM t WHERE k = 2) WHERE k = 1",
             "UPDATE c SET n = (SELECT max(n) FROM t) WHERE k = 1",
             "INSERT INTO t VALUES (random(), 0)",
+            &format!("INSERT INTO t VALUES (length({RANDOM_UUID}), 0)"),
             "SELECT (SELECT n FROM t WHERE k = 2) FROM t WHERE k = 1",
             "SELECT n FROM t WHERE k = 1 UNION SELECT n FROM t",
         ] {

@@ -2,7 +2,7 @@
 //!
 //! Such a *claim* can redo nothing, so it holds its plain rows until its node shows it. The node's writes to those
 //! wait meanwhile. A slow write's rows are not known in time, so a claim and a slow write that use one table go in the
-//! order in which they came.
+//! order in which they came. A claim that only reads plain rows holds up just the writes that read its linearizable tables.
 
 use std::sync::Arc;
 use std::task::{Poll, Waker};
@@ -10,7 +10,7 @@ use std::task::{Poll, Waker};
 use meshrow_core::rows::{EffectReader, TableId};
 use parking_lot::Mutex;
 
-use crate::{Error, NamedRows, Result};
+use crate::{Error, NamedRows, Request, Result, Schema};
 
 /// Clones share one line.
 #[derive(Clone, Default)]
@@ -91,14 +91,20 @@ impl Holds {
         Hold { holds: self.clone(), number: *count }
     }
 
-    /// Fails with [`Error::Blocked`] if a claim holds a row that these effects change.
-    pub fn admit(&self, rows: &[u8]) -> Result<()> {
+    /// Fails with [`Error::Blocked`] if a claim holds a row that these effects change, or a table that their
+    /// request reads.
+    pub fn admit(&self, rows: &[u8], request: Option<&Request>, schema: &Schema) -> Result<()> {
         let holds = |it: &Place| matches!(it.state, State::Granted | State::Awaited);
         let places = &mut self.0.lock().places;
-        if !places.iter().any(holds) {
+        if rows.is_empty() || !places.iter().any(holds) {
             return Ok(());
         }
         let (mut effects, mut outcome) = (EffectReader::new(rows), Ok(()));
+        for place in places.iter_mut().filter(|it| holds(it) && it.rows.only_reads) {
+            if request.is_some_and(|it| place.rows.is_read_by(it, schema)) {
+                (place.state, outcome) = (State::Awaited, Err(Error::Blocked));
+            }
+        }
         while let Some(effect) = effects.read()? {
             let is_met = |it: &Place| it.tables.contains(&effect.table) && it.rows.meets(effect);
             for place in places.iter_mut().filter(|it| holds(it) && is_met(it)) {

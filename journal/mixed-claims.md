@@ -17,6 +17,15 @@ A client of node N sends the transaction C, which adds 1 to the plain row x, ret
 
 N sees the same in both runs, so it can confirm neither answer. More rounds only change which message is *m*.
 
+A second reader, also a model, looked for ways round this, and found none. W cannot come first, since only a message from N could make C fail. It cannot come second, since it would have to know C's fate. But the proof needs less than the code took from it:
+
+| The proof does not cover | So |
+|---|---|
+| A claim that has not left its node | [It holds nothing while it has no leader](bugs/cut_off_claim_holds_plain_writes.md) |
+| A claim that only reads plain rows | [It holds up only writes that read its linearizable tables](bugs/claim_that_reads_plain_rows_holds_none.md) |
+| A row that no other write can name | An insert with a random UUID for its key holds nothing |
+| A W that does not read x | It could go at once if its stamp were past C's deadline. It still waits, since stamps would then be 2 s ahead all the time, and nearly every statement reads whether its row exists |
+
 ## Options
 
 All but the last two were judged by reasoning.
@@ -40,8 +49,24 @@ The parser of the statements that a node runs by key already proves that a state
 
 Each statement of such a transaction is parsed and compiled once more, on its client's thread.
 
+## A claim of unknown outcome
+
+If no answer comes, the proof leaves two choices: refuse writes to those rows until the cut heals, or take them without knowing C's fate. A busy node nearly always has a claim under way when it is cut off, so the first would end plain writes to whole tables just when they matter. The node therefore goes on, and orders C before whatever it writes next.
+
+C carries a deadline, 2 s after its node's clock, and the leader runs it in no bundle with a later stamp. The node keeps its hold until its own stamps have passed the deadline. It waits for an answer that long anyway, so this usually adds nothing. A claim that is refused as late has not run, and its node sends it again.
+
+| Option | Why not |
+|---|---|
+| Stamp C's plain cells on its node | A bundle has one stamp. And C could lose to the very values that it had read on the leader |
+| Move the node's clock past the deadline | Stamps that are ahead [make new disks refuse keys](bugs/stamps_ahead_refuse_fresh_keys.md) |
+| Let the forwarder set the deadline when it sends | It needs a new message. The body can take one more field, which 0.6.0 ignores |
+
+So a confirmed write is never overwritten by an earlier claim of its node. But if both add 1, and C has committed unheard, one increment is lost, as between two nodes. That is the case of the proof.
+
+The order is not assured in four narrower cases, in which C merges as a peer's write does. The leader runs 0.6.0. The node restarts within those 2 s. Its clock is set back meanwhile. Or C has had to wait twice for large writes, or been late twice, and so has 40 s.
+
 ## What still waits without need
 
-- Writes to a table that the transaction searches, joins, or inserts a random key into.
+- Writes to a table that the transaction searches or joins, or for which it computes a key.
 - Writes to a leased table, since the end of a lease must take all of its rows.
 - A slow write or a schema change that shares a table, since its rows are not known when it begins.

@@ -15,7 +15,7 @@ A key must be saved together with its write. So plain writes keep theirs in the 
 
 ## The rule
 
-Each memory says *used*, *perhaps* or *never*, and can forget only by making its answer *perhaps*. A write runs only if the other two say *never*. Its own memory is asked in the same step as the write, as before. If that has the key, the repeat gets its reply, whatever the others say. While a request is being served no memory may have its key yet, so the node keeps that key from the other ways until then.
+Each memory says *used*, *perhaps* or *never*, and can forget only by making its answer *perhaps*. A write runs only if the other two say *never*. Its own memory is asked in the same step as the write, as before. If that has the key, the repeat gets its reply, unless it is a claim and the node has run a plain write under that key. While a request is being served no memory may have its key yet, so the node keeps that key from the other ways. For a claim, that lasts [until its outcome is settled](bugs/unknown_claim_shares_its_key.md).
 
 | Memory | How it forgets |
 |---|---|
@@ -25,7 +25,7 @@ Each memory says *used*, *perhaps* or *never*, and can forget only by making its
 
 The floors of the outcomes are in each new row, after all that 0.6.0 reads. A row of their own would have changed `min(n)` or `max(n)`, by which 0.6.0 judges keys.
 
-Two gaps in the node's replies are not held against a claim, since they would end "send it again to any node". A boot or a new disk counts only if the schema has changed since the key was made, or [the claim's table may once have been plain](bugs/newer_node_refuses_a_claims_retry.md). Otherwise the same statements were a claim the first time too. And a bare key is not refused for a day after a disk is replaced.
+Not every gap in the node's replies is held against a claim, since that would end "send it again to any node". A boot or a new disk counts only if the schema has changed since the key was made, or [the claim's table may once have been plain](bugs/newer_node_refuses_a_claims_retry.md). Otherwise the same statements were a claim the first time too. A bare key has no time, so [only the second test clears it](bugs/bare_key_runs_again_as_a_claim.md).
 
 ## Returned rows
 
@@ -42,7 +42,5 @@ The secret is a hash of the key, the access token's name and the statements, and
 
 ## What remains
 
-- Two different requests under one key can both run, if they take different ways, and the second comes while the first has no known outcome and no waiting client.
-- A bare key runs again if its node's disk is replaced and its plain table is made linearizable between the tries. Refusing it would stop all bare keys on claims for a day after each replacement, since a node cannot tell which tables were plain. `known_issue_a_new_disk_runs_a_bare_key_again_whose_table_has_become_linearizable` shows it.
-- One request can still run twice. Its claim times out on the way to the leader, its table is replaced by a plain one, and the retry runs as a plain write. [The leader refuses the first try](bugs/claim_runs_beside_its_plain_retry.md), but only once it has that schema change and the fleet has format 7. The rest has no test.
+- Two different requests under one key can both take effect, if the first is a claim of unknown outcome and its node restarts. The node acknowledges only one.
 - A node that has joined or got a new disk since a claim's UUIDv7 was made refuses that claim for good if a table of that name may once have been plain.

@@ -8,6 +8,6 @@
 
 **Fix.** The leader takes back keyed statements that have changed rows, and that neither write nor rely on a linearizable table in its schema. It saves no outcome and answers `not_ready`, so the retry runs once. This begins with format 7, since a node of 0.6.0 forwards some plain writes too. It costs a keyed claim one more decoding of its changes.
 
-**Limit.** From the code: the retry's node may have the schema change before the leader does. The first try then still runs on the old table, which matters if that was renamed, or if the claim writes a plain table too.
+The node now also [keeps the key](unknown_claim_shares_its_key.md) until the first try can no longer run.
 
 **Test.** `retries::ways::the_leader_runs_no_claim_that_has_become_a_plain_write_on_its_way`.

@@ -10,7 +10,7 @@
 
 [The claim cannot give way in place of the write.](../mixed-claims.md) So this is a third case in which a plain write waits for other nodes. At first it held whole tables, and so held up writes that had nothing to do with it.
 
-**What remains.** A claim that gets `unknown_outcome` because its leader is lost may yet take effect, and then merges like a peer's write. And if large writes keep coming, a claim keeps its hold on the third try, so that it is not starved. Plain writes then wait with it.
+**What remains.** A plain write that follows an `unknown_outcome` wins over the claim, but [cannot build on it](../mixed-claims.md#a-claim-of-unknown-outcome). And if large writes keep coming, a claim keeps its hold on the third try, so that it is not starved. Plain writes then wait with it.
 
 **Two faults in that fix** have entries of their own: [a block with DDL passed the hold](schema_change_passes_a_claims_hold.md), and [a claim held its tables before it could be sent](unsent_claim_holds_plain_writes.md).
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_api::{ApiError, Code, KEY_NOT_RUN};
 use meshrow_core::fleet_state::{FleetState, Unjudged};
-use meshrow_core::ids::Micros;
+use meshrow_core::ids::{Micros, OriginId};
 use meshrow_core::timeline::AGREEMENT;
 use meshrow_disk::{Recalled, check_key_form, key_refusal, tag_of_key, time_of_key};
 use meshrow_schema::OUTCOMES;
@@ -42,6 +42,23 @@ enum Trace {
 /// The tags of the keys whose requests are being served, each with their way and their number. A process is one node.
 static UNDER_WAY: Mutex<BTreeMap<u64, (Way, usize)>> = Mutex::new(BTreeMap::new());
 
+/// The tags of claims' keys whose outcome this node never heard, each with what may yet come of it.
+static IN_DOUBT: Mutex<BTreeMap<u64, Doubt>> = Mutex::new(BTreeMap::new());
+
+/// A claim can run in no later term than this one, and in no bundle after its deadline.
+struct Doubt {
+    term: OriginId,
+    deadline: Micros,
+}
+
+impl Doubt {
+    /// Once it is not, the node shows the claim's outcome, or there will be none.
+    fn is_open(&self, held: &FleetState) -> bool {
+        held.term().is_some_and(|it| it.id == self.term)
+            && held.last_bundle().is_none_or(|it| it.time <= self.deadline)
+    }
+}
+
 /// Keeps a key from the other ways, while no memory may have it yet.
 pub(super) struct UnderWay(u64);
 
@@ -57,6 +74,16 @@ impl UnderWay {
         }
         *requests += 1;
         Ok(Self(tag))
+    }
+
+    /// Its claim has gone to the leader with this `deadline`, and will get no answer.
+    pub fn leave_in_doubt(self, deadline: Micros, held: &FleetState) {
+        let (Some(term), mut all) = (held.term(), IN_DOUBT.lock()) else { return };
+        let earlier = all.get(&self.0).map_or(0, |it| it.deadline);
+        all.insert(self.0, Doubt { term: term.id, deadline: deadline.max(earlier) });
+        if all.len().is_power_of_two() {
+            all.retain(|_, it| it.is_open(held));
+        }
     }
 }
 
@@ -87,10 +114,13 @@ impl Node {
         }
         // A key moves only from the fleet state to the replies, so in this order none is missed.
         for other in [Way::Migration, Way::Plain, Way::Claim].into_iter().filter(|it| *it != way) {
-            let (Trace::Used(refusal) | Trace::Perhaps(refusal)) =
-                self.trace((key, made), other, (way, request)).await?
-            else {
-                continue;
+            let refusal = match self.trace((key, made), other, (way, request)).await? {
+                Trace::Never => continue,
+                // This node has answered that write, even if a claim has run under the same key too.
+                Trace::Used(refusal) if (way, other) == (Way::Claim, Way::Plain) => {
+                    return Err(refusal);
+                }
+                Trace::Used(refusal) | Trace::Perhaps(refusal) => refusal,
             };
             if way == Way::Claim {
                 // The first try may have gone through another node.
@@ -147,6 +177,11 @@ impl Node {
                 _ => Trace::Never,
             },
             Way::Claim => {
+                let is_open = |held: &FleetState| {
+                    IN_DOUBT.lock().get(&tag_of_key(key)).is_some_and(|it| it.is_open(held))
+                };
+                // Asked first, so that an outcome which comes meanwhile is not missed.
+                let is_in_doubt = !IN_DOUBT.lock().is_empty() && disk.with_fleet_state(is_open);
                 let schema = self.latest_schema().await?;
                 if schema.catalog().table(OUTCOMES).is_none() {
                     return Ok(Trace::Never);
@@ -159,6 +194,13 @@ impl Node {
                     Claimed::Perhaps => Trace::Perhaps(conflict(&format!(
                         "{KEY_NOT_RUN}, since that key is older than all that {OUTCOMES} remembers"
                     ))),
+                    Claimed::Never if is_in_doubt => Trace::Perhaps(ApiError::new(
+                        Code::Overloaded,
+                        format!(
+                            "nothing was written: a write to a linearizable table with the \
+                             Idempotency-Key {key:?} may yet take effect. Ask again in a minute"
+                        ),
+                    )),
                     Claimed::Never => Trace::Never,
                 }
             }
@@ -173,12 +215,13 @@ impl Node {
         (way, request): (Way, Option<&Request>),
     ) -> Result<bool, ApiError> {
         let disk = &self.0.disk;
-        let Some(made) = made else {
-            return Ok(
-                way == Way::Migration && disk.with_fleet_state(|it| it.next_key_to_go().is_some())
-            );
-        };
         let changed = disk.with_fleet_state(FleetState::schema_stamp).time;
+        let Some(made) = made else {
+            return Ok(match request.filter(|_| way == Way::Claim) {
+                Some(request) => changed != 0 && !self.was_always_a_claim(request).await?,
+                None => disk.with_fleet_state(|it| it.next_key_to_go().is_some()),
+            });
+        };
         let may_be_new = match why {
             Unjudged::Booted { .. } => true,
             // A fleet that was founded from a backup has had no schema change, and the key may be the old fleet's.

@@ -6,14 +6,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use meshrow_api::{ApiError, Code};
 use meshrow_core::fleet_state::FleetState;
-use meshrow_core::ids::{HlcTimestamp, OriginId};
+use meshrow_core::ids::{HlcTimestamp, Micros, OriginId, SECOND};
 use meshrow_core::term::{self, Answer};
+use meshrow_core::timeline::AGREEMENT;
 use meshrow_disk::{Found, Written, time_of_key};
-use meshrow_store::{Caller, Decision, Forwarded, NamedRows, Request, SCHEMA_CHANGED, Schema};
+use meshrow_store::{
+    Caller, Decision, Forwarded, NamedRows, Request, SCHEMA_CHANGED, Schema, TOO_LATE,
+};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::cancel::Cancel;
+use super::keys::{UnderWay, Way};
 use super::normalise::is_long;
 use super::{Node, WriteOptions, aside_if};
 use crate::follower;
@@ -21,8 +25,14 @@ use crate::gate::Gate;
 
 /// The KiB of requests that may wait for the leader at one time. Each takes at least one.
 const MAX_WAITING_KIB: usize = 32 << 10;
-/// After waiting this often for large writes without its hold, a claim keeps that, or a bulk load would starve it.
-const MAX_STAND_INS: usize = 2;
+/// After waiting this often without its hold, a claim keeps that, or a bulk load would starve it. After coming too
+/// late this often, it gets a long life.
+const MAX_TRIES: usize = 2;
+/// How long after its submission a claim that uses plain rows may still run. It is given up no sooner, unless its
+/// term has ended.
+const SHORT_LIFE: Micros = 2 * SECOND;
+/// The same for any other that has a key, and for one that must first wait for large writes.
+const LONG_LIFE: Micros = 40 * SECOND;
 const PATIENCE: Duration = Duration::from_secs(2);
 const NO_LEADER: &str = "this node is in touch with no leader that has a majority of the voters";
 
@@ -39,15 +49,47 @@ impl Default for Waiting {
 pub(crate) struct ClaimId(pub Arc<OnceLock<(OriginId, u64)>>);
 
 /// A request that the engine has taken. Dropping it withdraws it. If that comes too late, it keeps its room and its
-/// hold until it is answered, and its caller pays for its rows all the same.
+/// stake until it is answered, and its caller pays for its rows all the same.
 struct Claim<'a> {
     node: &'a Node,
     caller: &'a Caller,
     id: ClaimId,
     /// Until the answer has come.
     due: Option<(oneshot::Receiver<Answer>, OwnedSemaphorePermit)>,
+    stake: Option<Stake>,
+}
+
+/// What a claim keeps from its node's other writes.
+struct Stake {
     /// Its hold on plain rows.
     held: Option<Box<dyn Send>>,
+    key: Option<UnderWay>,
+    /// It runs in no bundle whose stamp is later.
+    deadline: Micros,
+}
+
+impl Stake {
+    /// Lets go, but not so soon that a claim of unknown outcome could still overwrite a later write, or run beside one
+    /// that has its key.
+    fn end(self, answer: &Answer, node: &Node) {
+        let (Self { held, key, deadline }, Answer::Unknown) = (self, answer) else { return };
+        let disk = node.0.disk.clone();
+        if let Some(key) = key {
+            disk.with_fleet_state(|it| key.leave_in_doubt(deadline, it));
+        }
+        // Usually no time is left. While stamps are ahead, they go at half the clock's speed.
+        let left = deadline.checked_sub(disk.now()).filter(|it| *it <= SHORT_LIFE + AGREEMENT);
+        if let Some((held, left)) = held.zip(left) {
+            tokio::spawn(async move {
+                for _ in 0..2 {
+                    if disk.now() <= deadline {
+                        tokio::time::sleep(Duration::from_micros(left + 1)).await;
+                    }
+                }
+                drop(held);
+            });
+        }
+    }
 }
 
 impl Claim<'_> {
@@ -55,6 +97,7 @@ impl Claim<'_> {
         let Some((answer, _)) = &mut self.due else { return Answer::Unknown };
         let answer = answer.await.unwrap_or(Answer::Unknown);
         self.due = None;
+        self.stake.take().into_iter().for_each(|it| it.end(&answer, self.node));
         answer
     }
 
@@ -78,12 +121,13 @@ impl Claim<'_> {
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
         let Some((answer, room)) = self.due.take() else { return };
-        let (engine, caller, id) =
-            (self.node.0.engine.clone(), self.caller.clone(), self.id.clone());
-        let held = self.held.take();
+        let (node, caller, id) = (self.node.clone(), self.caller.clone(), self.id.clone());
+        let stake = self.stake.take();
         let settle = async move {
-            engine.withdraw(id).await;
-            drop((answer.await.map(|it| paid_for(it, &caller)), room, held));
+            node.0.engine.withdraw(id).await;
+            let answer = answer.await.unwrap_or(Answer::Unknown);
+            stake.into_iter().for_each(|it| it.end(&answer, &node));
+            drop((paid_for(answer, &caller), room));
         };
         // There is none once the process is ending.
         drop(Handle::try_current().map(|runtime| runtime.spawn(settle)));
@@ -156,8 +200,14 @@ impl Node {
         options: &WriteOptions,
         cancel: &mut Cancel<'_>,
     ) -> Result<Written, ApiError> {
+        let mut times_late = 0;
         loop {
-            let outcome = self.offer(request, &schema, options, cancel).await;
+            let life = if times_late < MAX_TRIES { SHORT_LIFE } else { LONG_LIFE };
+            let outcome = self.offer((request, life), &schema, options, cancel).await;
+            if outcome.as_ref().is_err_and(|it| it.error == TOO_LATE) {
+                times_late += 1;
+                continue;
+            }
             // The leader runs a script only on the schema that it was sent for. Whether it fits a later one is for
             // this node to judge, which has that by the time that it is answered.
             if !outcome.as_ref().is_err_and(|it| it.error == SCHEMA_CHANGED)
@@ -168,9 +218,10 @@ impl Node {
         }
     }
 
+    /// The `life` is for a request that uses plain rows.
     async fn offer(
         &self,
-        request: &Request,
+        (request, life): (&Request, Micros),
         schema: &Schema,
         options: &WriteOptions,
         cancel: &mut Cancel<'_>,
@@ -182,7 +233,7 @@ impl Node {
         let is_script = matches!(request, Request::Script(_));
         let has_looked = matches!(request, Request::Script(it) if it.has_looked);
         let (key, is_slow) = (key.map(|key| (key, time_of_key(key))), is_long(request.sql()));
-        let forwarded = aside_if(is_slow, || Forwarded::new(request, key, schema))?;
+        let mut forwarded = aside_if(is_slow, || Forwarded::new(request, key, schema))?;
 
         // It must find no older plain rows than a read on this node would. The leader's position then covers all that
         // the client has seen. Otherwise this node's must, since a token has room for only one.
@@ -194,16 +245,23 @@ impl Node {
             true => Vec::new(),
             false => self.0.disk.with_fleet_state(causes).ok_or_else(|| self.not_ready())?.concat(),
         };
-        let mut held = None;
+        let (mut held, mut goes_at_once) = (None, false);
         if forwarded.is_mixed() {
             if let Some(rows) = aside_if(is_slow, || NamedRows::of(request, schema))? {
-                let hold = self.hold_once_spread(rows, &after, schema);
-                held = Some(cancel.within(*timeout, hold).await??);
+                let hold = self.hold_once_free(rows, &after, schema);
+                let (hold, is_free) = cancel.within(*timeout, hold).await??;
+                (held, goes_at_once) = (Some(hold), is_free);
             }
             after.extend(self.0.disk.shown_frontier());
         }
+        let key = key.map(|it| UnderWay::new(it.0, Way::Claim)).transpose()?;
+        let stake = (held.is_some() || key.is_some()).then(|| {
+            let now = self.0.disk.now().max(self.0.disk.with_fleet_state(FleetState::clock));
+            Stake { held, key, deadline: now + if goes_at_once { life } else { LONG_LIFE } }
+        });
+        forwarded.set_deadline(stake.as_ref().map(|it| it.deadline));
         let mut claim = self.forward(term::Request { after, body: forwarded.encode()? }, caller)?;
-        claim.held = held;
+        claim.stake = stake;
         let mut decision = match cancel.within(*timeout, claim.decision()).await {
             Ok(decision) => decision?,
             Err(_) if !self.0.engine.withdraw(claim.id.clone()).await => return Err(undecided()),
@@ -219,22 +277,22 @@ impl Node {
         Ok(Written { results, txn, token, changed, bytes, found, repeated })
     }
 
-    /// Holds a claim's plain rows. If the claim would then wait for large writes to spread, this lets go, and has
-    /// a request that changes nothing wait in its place.
-    async fn hold_once_spread(
+    /// Holds a claim's plain rows. If the claim would then wait for a leader, or for large writes to spread, this
+    /// lets go, and has a request that changes nothing wait in its place. Also says whether the claim can go at once.
+    async fn hold_once_free(
         &self,
         rows: NamedRows,
         causes: &[HlcTimestamp],
         schema: &Schema,
-    ) -> Result<Box<dyn Send>, ApiError> {
-        for _ in 0..MAX_STAND_INS {
+    ) -> Result<(Box<dyn Send>, bool), ApiError> {
+        for _ in 0..MAX_TRIES {
             let held = self.0.disk.hold(rows.clone()).await?;
             let mut after = causes.to_vec();
             after.extend(self.0.disk.shown_frontier());
             let asked = after.clone();
             let waits = self.0.engine.inspect(move |it| it.engine.would_keep_claim_back(asked));
             if waits.await != Some(true) {
-                return Ok(Box::new(held));
+                return Ok((Box::new(held), true));
             }
             drop(held);
             let nothing = Request::Statements(vec!["SELECT 1".into()].into());
@@ -244,7 +302,7 @@ impl Node {
                 return Err(not_written());
             }
         }
-        Ok(Box::new(self.0.disk.hold(rows).await?))
+        Ok((Box::new(self.0.disk.hold(rows).await?), false))
     }
 
     fn forward<'a>(
@@ -258,6 +316,6 @@ impl Node {
             ApiError::new(Code::Overloaded, error)
         })?;
         let (id, answer) = self.0.engine.claim(request);
-        Ok(Claim { node: self, caller, id, due: Some((answer, room)), held: None })
+        Ok(Claim { node: self, caller, id, due: Some((answer, room)), stake: None })
     }
 }

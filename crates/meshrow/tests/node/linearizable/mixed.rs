@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use meshrow_fleet::Bottleneck;
 use serde_json::json;
 
-use super::{BUMP, fleet, leader, with_hosts};
-use crate::harness::{Reply, TestFleet, eventually, numbers};
+use super::{BUMP, decided, fleet, leader, with_hosts};
+use crate::harness::{Http, Reply, TestFleet, eventually, numbers};
 
 const ADD: &str = "UPDATE counts SET n = n + 1 WHERE k = 1";
 
@@ -71,6 +71,87 @@ fn nor_do_claims_and_its_blocks_that_change_the_schema() {
             tokio::spawn(link);
             client.batch_execute(&block).await.unwrap();
         });
+    });
+}
+
+/// A node that is not the leader, with the row that [`ADD`] changes, and the other nodes' names.
+fn follower_with_count(fleet: &TestFleet) -> (usize, String) {
+    let index = (leader(fleet) + 1) % 3;
+    fleet.n(index).migrate("CREATE TABLE counts (k INTEGER PRIMARY KEY, n INTEGER)").ok();
+    fleet.n(index).write("INSERT INTO counts VALUES (1, 0)").ok();
+    fleet.converge();
+    decided(&fleet.n(index), "in touch", BUMP).ok();
+    (index, format!("n{},n{}", (index + 1) % 3, (index + 2) % 3))
+}
+
+fn claim_and_add(node: &Http) -> Reply {
+    let request = node.agent.post(format!("{}/v1/transactions", node.url));
+    Reply::of(request.send(json!([BUMP, ADD]).to_string()))
+}
+
+#[test]
+fn a_claim_that_reads_a_plain_row_and_a_write_that_reads_its_table_are_serial() {
+    let fleet = fleet(3);
+    let node = fleet.n(follower_with_count(&fleet).0);
+    for k in 2..60 {
+        node.write(&format!("INSERT INTO counts VALUES ({k}, 0)")).ok();
+        let claim = format!("INSERT INTO hosts (name, app) SELECT k, k FROM counts WHERE k = {k}");
+        // Every tenth is a slow write.
+        let slow = if k % 10 == 0 { "AND length(printf('%.*c', 2000000, 'x'))" } else { "" };
+        let tidy = format!(
+            "DELETE FROM counts WHERE k = {k} AND k NOT IN (SELECT 0 + app FROM hosts) {slow}"
+        );
+        std::thread::scope(|scope| {
+            scope.spawn(|| decided(&node, &k.to_string(), &claim).ok());
+            std::thread::sleep(Duration::from_micros(k % 7 * 500));
+            node.write(&tidy).ok();
+        });
+    }
+    let orphans = "SELECT app FROM hosts WHERE app <> '' AND 0 + app NOT IN (SELECT k FROM counts)";
+    assert_eq!(node.rows(orphans), json!([]));
+}
+
+#[test]
+fn a_claim_that_runs_late_overwrites_no_later_write_of_its_node() {
+    let fleet = fleet(3);
+    let (index, others) = follower_with_count(&fleet);
+    let node = fleet.n(index);
+    // The claim waits in the leader's socket.
+    fleet.pause(&others).unwrap();
+    assert_ne!(claim_and_add(&node).status, 200);
+    fleet.partition(&format!("n{index}")).unwrap();
+    node.write("UPDATE counts SET n = 100 WHERE k = 1").ok();
+    fleet.resume(&others).unwrap();
+    decided(&fleet.n((index + 1) % 3), "afterwards", BUMP).ok();
+    fleet.heal().unwrap();
+    fleet.converge();
+    assert_eq!(node.rows("SELECT n FROM counts"), json!([[100]]));
+}
+
+#[test]
+fn a_claim_that_has_no_leader_to_go_to_holds_up_no_plain_write() {
+    let fleet = fleet(3);
+    let (index, _) = follower_with_count(&fleet);
+    let node = fleet.n(index);
+    fleet.partition(&format!("n{index}")).unwrap();
+    eventually("it sends no more", || claim_and_add(&node).body.contains("no_majority"));
+    let claims = AtomicU64::new(0);
+    std::thread::scope(|scope| {
+        let claiming = scope.spawn(|| {
+            for _ in 0..3 {
+                assert_eq!(claim_and_add(&node).status, 503);
+                claims.fetch_add(1, SeqCst);
+            }
+        });
+        let mut longest = [Duration::ZERO; 4];
+        while !claiming.is_finished() {
+            let (during, began) = (claims.load(SeqCst) as usize, Instant::now());
+            node.write(ADD).ok();
+            longest[during] = longest[during].max(began.elapsed());
+        }
+        // Each claim waits for 2 s. A busy machine can hold a write up, but hardly during each of them.
+        let is_free = |it: &Duration| (1..1500).contains(&it.as_micros().div_ceil(1000));
+        assert!(longest[..3].iter().any(is_free), "{longest:?}");
     });
 }
 

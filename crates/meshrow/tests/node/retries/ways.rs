@@ -9,7 +9,7 @@ use serde_json::json;
 use super::{ADD, key_ahead_by};
 use crate::harness::{BINARY, Http, Reply, TestFleet, eventually, numbers};
 use crate::joining::{dir, mark_of, secret, take_image};
-use crate::linearizable::{BUMP, decided, fleet};
+use crate::linearizable::{BUMP, decided, fleet, leader};
 use crate::process::{Process, meshrow};
 
 const LINEARIZABLE: &str = "WITH (consistency = 'linearizable')";
@@ -118,6 +118,41 @@ fn of_the_requests_that_come_at_once_under_one_key_only_one_runs() {
 }
 
 #[test]
+fn a_claim_of_unknown_outcome_keeps_its_key_from_plain_writes() {
+    let fleet = fleet(3);
+    // A busy node may find the leader silent before it has sent the claim.
+    eventually("a claim's outcome has been unknown", || {
+        let (index, key) = ((leader(&fleet) + 1) % 3, new_key());
+        let (node, others) = (fleet.n(index), format!("n{},n{}", (index + 1) % 3, (index + 2) % 3));
+        decided(&node, &new_key(), BUMP).ok();
+        fleet.pause(&others).unwrap();
+        let is_unknown = node.write_keyed(&key, "", BUMP).body.contains("unknown_outcome");
+        let plain = node.write_keyed(&key, "", ADD);
+        fleet.resume(&others).unwrap();
+        if is_unknown {
+            assert!(plain.body.contains("may yet take effect"), "{plain:?}");
+            decided(&node, &key, BUMP).ok();
+            node.write_keyed(&key, "", ADD).refused(409, "conflict", "committed already");
+        }
+        decided(&node, &new_key(), BUMP).ok();
+        is_unknown
+    });
+}
+
+#[test]
+fn a_node_that_has_run_a_key_as_a_plain_write_acknowledges_no_claim_under_it() {
+    let fleet = fleet(3);
+    let (node, key) = (fleet.n(2), new_key());
+    crate::members::await_voters(&fleet, 3);
+    fleet.partition("n2").unwrap();
+    decided(&fleet.n(0), &key, BUMP).ok();
+    node.write_keyed(&key, "", ADD).ok();
+    fleet.heal().unwrap();
+    decided(&node, &key, BUMP).refused(409, "conflict", "committed already");
+    node.write_keyed(&key, "", ADD).ok();
+}
+
+#[test]
 fn a_new_disk_runs_no_key_again_whose_table_has_become_linearizable() {
     let fleet = TestFleet::up(3, 1);
     let (node, key) = (fleet.n(2), new_key());
@@ -168,9 +203,8 @@ fn known_issue_a_new_disk_refuses_an_older_claim_on_a_table_that_was_once_plain(
     assert_eq!(node.rows("SELECT balance FROM accounts"), json!([[before]]));
 }
 
-/// See `journal/one-judge-of-keys.md`.
 #[test]
-fn known_issue_a_new_disk_runs_a_bare_key_again_whose_table_has_become_linearizable() {
+fn a_new_disk_runs_no_bare_key_again_whose_table_has_become_linearizable() {
     let fleet = TestFleet::up(3, 1);
     let node = fleet.n(2);
     with_accounts(&node);
@@ -178,8 +212,11 @@ fn known_issue_a_new_disk_runs_a_bare_key_again_whose_table_has_become_lineariza
     replace_accounts(&node, LINEARIZABLE);
     fleet.wipe("n2").unwrap();
     node.await_health();
-    decided(&node, "bare", DEPOSIT).ok();
-    assert_eq!(node.rows("SELECT balance FROM accounts"), json!([[2]]), "the issue is gone");
+    decided(&node, "bare", DEPOSIT).refused(409, "conflict", "cannot tell");
+    assert_eq!(node.rows("SELECT balance FROM accounts"), json!([[1]]));
+    // No table has had this one's name before.
+    node.migrate(&format!("CREATE TABLE fresh (id INT PRIMARY KEY) {LINEARIZABLE}")).ok();
+    decided(&node, "another", "INSERT INTO fresh VALUES (1)").ok();
 }
 
 #[test]

@@ -176,6 +176,7 @@ impl Sequencer {
     }
 
     /// Gives nothing if a snapshot has pruned tombstones that the copy lacks, or rows may have been mended since it was made.
+    /// Likewise if a delete that it lacks takes the bundle's stamp past a request's deadline.
     fn try_to_run(
         &mut self,
         live: &dyn Live,
@@ -192,6 +193,9 @@ impl Sequencer {
         }
         let txn = TxnId { origin: stamp.origin, version: slot };
         let (began, mut bytes, mut decided) = (Instant::now(), 0, Vec::new());
+        let stamp = HlcTimestamp { time: stamp.time.max(self.seen().clock() + 1), ..stamp };
+        let deadlines = forwarded.iter().flatten().flatten().filter_map(|it| it.deadline);
+        let deadline = deadlines.filter(|it| stamp.time <= *it).min();
         self.pending.push_back(Pending { slot, stamp, effects: Vec::new() });
         let setting = (time_of_day(stamp), self.seen().has_format_7());
         let workspace = self.workspace.as_mut().expect("it has been renewed");
@@ -217,6 +221,9 @@ impl Sequencer {
         deps.push(self.seen().schema_stamp());
         let latest = deps.iter().map(|it| it.time).fold(self.seen().clock(), Micros::max);
         last.stamp.time = stamp.time.max(latest + 1);
+        if deadline.is_some_and(|it| it < last.stamp.time) {
+            return Ok(None);
+        }
         let (stamp, rows) =
             (last.stamp, rows::encode(last.effects.iter().cloned().chain(saved)).into());
         self.pending.push_back(last);
@@ -253,6 +260,10 @@ impl Sequencer {
             && let Some(earlier) = self.outcomes.find(&workspace.conn, schema.catalog(), key)?
         {
             return Ok((earlier, 0));
+        }
+        let time = self.pending.back().expect("one is open").stamp.time;
+        if forwarded.deadline.is_some_and(|it| it < time) {
+            return Ok((refused(ApiError::new(Code::NotReady, TOO_LATE)), 0));
         }
         // A node of 0.6.0 forwards some plain writes too.
         let needs_claim = key.is_some() && self.seen().has_format_7();

@@ -233,6 +233,32 @@ mod tests {
         assert!(!waits("DELETE FROM t AS c", &effects) && !waits("SELECT * FROM c", &[]));
     }
 
+    /// Otherwise claims on two tables could take turns at keeping it out.
+    #[test]
+    fn once_a_write_has_waited_no_later_claim_goes_before_it() {
+        let (schema, holds) = (schema(), Holds::default());
+        let claim = |sql: &str| {
+            let request = Request::Statements(vec!["DELETE FROM c".into(), sql.into()].into());
+            holds.for_claim(NamedRows::of(&request, &schema).unwrap().unwrap())
+        };
+        let is_granted = |it: &crate::Hold| it.poll(std::task::Waker::noop()).is_ready();
+        let delete = |name| {
+            Effect::new(
+                schema.catalog().table(name).unwrap().id,
+                Op::Delete,
+                vec![1.into()],
+                vec![],
+            )
+        };
+        let (first, write) = (claim("DELETE FROM t"), encode(["t", "log"].map(delete)));
+        assert!(is_granted(&first) && holds.admit(&write, None, &schema).is_err());
+        let second = claim("DELETE FROM log");
+        assert!(!is_granted(&second) && first.yield_to_writes() && !is_granted(&second));
+        holds.admit(&write, None, &schema).unwrap();
+        drop(first);
+        assert!(is_granted(&second));
+    }
+
     #[test]
     fn any_other_holds_its_whole_table() {
         for sql in [

@@ -53,7 +53,9 @@ impl Place {
             (State::SlowWrite, State::SlowWrite | State::Yielding) => false,
             (State::SlowWrite, State::Granted | State::Awaited) => true,
             (State::SlowWrite, State::Waiting) => is_earlier,
-            (_, State::SlowWrite | State::Awaited | State::Yielding) => is_earlier,
+            (_, State::SlowWrite) => is_earlier,
+            // The write that waits may need other tables too.
+            (_, State::Awaited | State::Yielding) => return is_earlier,
             (_, State::Waiting | State::Granted) => false,
         };
         let shares_one = || other.tables.iter().any(|table| self.tables.contains(table));

@@ -79,7 +79,7 @@ The checker of promises also made its keys before it waited for a pause to end. 
 
 ## What remains
 
-**A node's own clock.** Suppose that a node boots with `trust_disk` while it is cut off, and its clock and its client's are an hour fast. It sees what it would see after an hour more of downtime, so it runs the key. No peer hears of it, and its disk is replaced. The new disk refuses the key for an hour, as one from the future. After that it sees what it would see if a right clock had just made the key: the same peers, the same disk and the same request. So one of the two must refuse a fresh key under right clocks, or the key runs twice. We first chose that a cut-off node takes such writes. After a boot it [now refuses them](bugs/booted_node_takes_keys_by_an_unconfirmed_clock.md). The case remains for a clock that is up to a minute fast after a restart, since a mark gives only a lower bound of the downtime.
+**A node's own clock.** Suppose that a node boots with `trust_disk` while it is cut off, and its clock and its client's are an hour fast. It sees what it would see after an hour more of downtime, so it runs the key. No peer hears of it, and its disk is replaced. The new disk refuses the key for an hour, as one from the future. After that it sees what it would see if a right clock had just made the key: the same peers, the same disk and the same request. So one of the two must refuse a fresh key under right clocks, or the key runs twice. We first chose that a cut-off node takes such writes. After a boot it [now refuses them](bugs/booted_node_takes_keys_by_an_unconfirmed_clock.md). The case remains for a clock that is up to a minute fast after a restart, since a mark gives only a lower bound of the downtime. The new disk must then start before the key's time has come. Judging keys by that bound would refuse all of them for a whole cut, whenever the last sync before the restart was slow. A mark that also had the time of day would close the case, and has not been built. `known_issue_a_node_that_restarts_cut_off_runs_a_key_from_half_a_minute_ahead` shows the first run.
 
 **Two machines under one name.** A node that is cut off sees the same whether or not another machine stands in for it. That other sees the same whether the first is cut off or destroyed. Each must take a fresh key in one of its two cases, so a key that reaches both runs twice. `known_issue_a_cut_off_node_runs_a_key_again_that_its_replacement_elsewhere_has_run` shows it.
 

@@ -29,6 +29,15 @@ fn a_node_that_restarts_cut_off_with_a_fast_clock_runs_no_key_from_the_future() 
     eventually("it takes a key", || node.write_keyed(&new_key(), "", ADD).status == 200);
 }
 
+/// A disk that replaces it within that time would run the key again. See `journal/key-memory.md`.
+#[test]
+fn known_issue_a_node_that_restarts_cut_off_runs_a_key_from_half_a_minute_ahead() {
+    let fleet = TestFleet::up(3, 1);
+    fleet.partition("n2").and_then(|_| fleet.kill("n2")).unwrap();
+    fleet.skew("n2", 30_000).and_then(|_| fleet.start("n2")).unwrap();
+    fleet.n(2).write_keyed(&key_ahead_by(29_000), "", ADD).ok();
+}
+
 #[test]
 fn exec_writes_once_from_a_slow_or_fast_clock_though_its_node_has_just_booted() {
     for millis in [600_000, -600_000] {

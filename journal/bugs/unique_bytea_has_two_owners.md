@@ -6,12 +6,12 @@
 
 **Cause.** A `BYTEA` column stores text as it is, and SQLite tells text from a blob. The port sends both as bytes.
 
-**Fix.** The leader refuses anything but a blob for a `BYTEA` column in a linearizable table's key or `UNIQUE`. A `CHECK` was the other choice, but would have covered only new tables.
+**A fix that was undone.** The leader refused anything but a blob for such a column. That left out a column that is declared `BLOB`, and text that a `BYTEA` already had. And an independent test, run by a model, found that a backup with such text no longer imported.
 
-That left a column that is declared `BLOB`, and text that a `BYTEA` already had. Refusing text in a `BLOB` would break programs of 0.6.0. So the leader also looks, for each row whose key or `UNIQUE` it has written, for another that has the same bytes in the other form. That is a violation of the constraint, which `ON CONFLICT` does not catch.
+**Fix.** For each row whose key or `UNIQUE` it has written, the leader looks for another that has the same bytes as another type. That is a violation of the constraint, which `ON CONFLICT` does not catch. A `CHECK` was the other choice, but would have covered only new tables.
 
 **Cost.** One indexed query for each such row and constraint.
 
-**What remains.** Two owners that an earlier release has admitted stay. An index that also has an expression [compares as SQLite does](../unique-keys.md#types-with-several-spellings).
+**What remains.** Two owners that an earlier release has admitted stay, and a backup that has both can be restored but not imported. An index that also has an expression [compares as SQLite does](../unique-keys.md#types-with-several-spellings).
 
-**Tests.** `a_unique_bytea_column_refuses_text_so_that_no_bytes_have_two_owners` and `a_unique_blob_column_takes_text_but_not_beside_the_same_bytes`.
+**Tests.** `no_bytes_of_a_unique_bytea_column_have_two_owners` and `a_unique_blob_column_takes_text_but_not_beside_the_same_bytes`.

@@ -79,29 +79,33 @@ impl<'c> UniqueKey<'c> {
         self.columns.iter().map(|it| it.0).filter(is_loose)
     }
 
-    /// A query that takes a row's primary key. It finds any other row that has the same values here, but for text
-    /// in place of a blob or the reverse. There is none if a term is an expression.
+    /// A query that takes a row's primary key. It finds any other row that has the same values here, but for bytes
+    /// that are stored as another type. There is none if no column has bytes, or a term is an expression.
     pub fn twin_query(&self, table: &'c Table) -> Option<String> {
-        (!self.has_expression).then_some(())?;
+        (!self.has_expression && self.columns.iter().any(|it| it.0.is_bytes())).then_some(())?;
         let condition = match self.index.filter(|_| self.is_partial) {
             Some(index) => render(IndexSyntax::of(&tokenize(&index.sql)).ok()?.condition),
             None => "1".into(),
         };
         let primary = Self::primary(table).columns.into_iter();
         let own = primary.map(|it| format!("a.{} = ? COLLATE {}", quote(&it.0.name), it.1));
-        let (mut tests, mut kinds) = (Vec::from_iter(own), Vec::new());
+        let (mut tests, mut differences) = (Vec::from_iter(own), Vec::new());
         for (column, collation) in &self.columns {
-            let name = quote(&column.name);
-            let values = match column.is_bytes() {
-                true => format!("a.{name}, CAST(a.{name} AS BLOB), CAST(a.{name} AS TEXT)"),
-                false => format!("a.{name}"),
-            };
-            tests.push(format!("b.{name} COLLATE {collation} IN ({values})"));
-            kinds.push(format!("(typeof(a.{name}) = 'blob') <> (typeof(b.{name}) = 'blob')"));
+            let [a, b] = ["a", "b"].map(|row| format!("{row}.{}", quote(&column.name)));
+            let is_equal = format!("{b} = {a} COLLATE {collation}");
+            differences.push(format!("NOT {is_equal}"));
+            tests.push(match column.is_bytes() {
+                // The list lets it use the index.
+                true => format!(
+                    "{b} COLLATE {collation} IN (CAST({a} AS BLOB), CAST({a} AS TEXT), CAST({a} AS NUMERIC), {a})
+                     AND ({is_equal} OR CAST({b} AS BLOB) = CAST({a} AS BLOB))"
+                ),
+                false => is_equal,
+            });
         }
         let rows = format!("(SELECT * FROM {} WHERE {condition})", quote(&table.name));
-        let (tests, kinds) = (tests.join(" AND "), kinds.join(" OR "));
-        Some(format!("SELECT 1 FROM {rows} a CROSS JOIN {rows} b WHERE {tests} AND ({kinds})"))
+        let (tests, differs) = (tests.join(" AND "), differences.join(" OR "));
+        Some(format!("SELECT 1 FROM {rows} a CROSS JOIN {rows} b WHERE {tests} AND ({differs})"))
     }
 
     /// The name that `UNIQUE` on these columns gets, unless it is taken.

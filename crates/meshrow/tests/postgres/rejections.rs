@@ -305,14 +305,16 @@ fn a_unique_blob_column_takes_text_but_not_beside_the_same_bytes() {
 }
 
 #[test]
-fn a_unique_bytea_column_refuses_text_so_that_no_bytes_have_two_owners() {
+fn no_bytes_of_a_unique_bytea_column_have_two_owners() {
     let (_cluster, mut client) = start();
     for sql in [
         "CREATE TABLE keys (owner bytea PRIMARY KEY, hash bytea UNIQUE, note bytea)
          WITH (consistency = 'linearizable')",
         "INSERT INTO keys VALUES ('ann', 'abc')",
         "SET meshrow.dialect = sqlite",
-        "INSERT INTO keys VALUES (x'01', NULL, 'text'), (x'02', CAST('abd' AS BLOB), NULL)",
+        "INSERT INTO keys VALUES (x'01', NULL, 'text'), (x'02', CAST('123' AS BLOB), NULL)",
+        // A backup of 0.6.0 may have such a row.
+        "INSERT INTO keys VALUES ('text', '456', NULL)",
     ] {
         client.simple(sql).unwrap();
     }
@@ -320,13 +322,14 @@ fn a_unique_bytea_column_refuses_text_so_that_no_bytes_have_two_owners() {
         "INSERT INTO keys VALUES (x'03', 'abc', NULL)",
         "INSERT OR IGNORE INTO keys VALUES (x'03', '123', NULL)",
         "INSERT INTO keys VALUES ('ann', NULL, NULL)",
+        "INSERT INTO keys VALUES (x'03', CAST('456' AS BLOB), NULL)",
         "UPDATE keys SET hash = 'abc' WHERE owner = x'01'",
     ] {
         let error = format!("{:?}", client.simple(sql).err());
-        assert!(error.contains("takes only blobs"), "{sql}: {error}");
+        assert!(error.contains("23505"), "{sql}: {error}");
     }
     client.simple("RESET meshrow.dialect").unwrap();
-    check(&mut client, &[("SELECT count(*), count(hash) FROM keys", "3|2")]);
+    check(&mut client, &[("SELECT count(*), count(hash) FROM keys", "4|3")]);
 }
 
 #[test]

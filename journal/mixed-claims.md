@@ -23,7 +23,7 @@ A second reader, also a model, looked for ways round this, and found none. W can
 |---|---|
 | A claim that has not left its node | [It holds nothing while it has no leader](bugs/cut_off_claim_holds_plain_writes.md) |
 | A claim that only reads plain rows | [It holds up only writes that read its linearizable tables](bugs/claim_that_reads_plain_rows_holds_none.md) |
-| A row that no other write can name | An insert with a random UUID for its key holds nothing |
+| A row that no other write can name | An insert whose key is a random UUID by default holds nothing, unless it returns rows. A write beside it took 7 ms in place of 196 |
 | A W that does not read x | It could go at once if its stamp were past C's deadline. It still waits, since stamps would then be 2 s ahead all the time, and nearly every statement reads whether its row exists |
 
 ## Options

@@ -117,8 +117,11 @@ pub(crate) fn keys(
         KeyHash::of(table.id, parts.map(borrowed)).0
     };
     let of_row = |row: &Vec<Term>| hash(&mut table.key.iter().map(|part| &row[part.position]));
-    // No other write can name such a row before it shows.
-    let may_meet = |row: &&Vec<Term>| !table.key.iter().any(|it| is_random_uuid(&row[it.position]));
+    // No other write can name such a row before it shows, unless a block has told its client the key.
+    let is_told = || tokenize(sql).iter().any(|it| it.is("RETURNING"));
+    let may_meet = |row: &&Vec<Term>| {
+        !table.key.iter().any(|it| is_random_uuid(&row[it.position])) || is_told()
+    };
     let hashes = match &plan.verb {
         Verb::Insert(rows, _) => rows.iter().filter(may_meet).map(of_row).collect(),
         Verb::Update(key) | Verb::Delete(key) => vec![hash(&mut key.iter())],
@@ -269,6 +272,7 @@ mod tests {
             "UPDATE t SET n = (SELECT n FROM t WHERE k = 2) WHERE k = 1",
             "UPDATE c SET n = (SELECT max(n) FROM t) WHERE k = 1",
             "INSERT INTO t VALUES (random(), 0)",
+            &format!("INSERT INTO t VALUES ({RANDOM_UUID}, 0) RETURNING k"),
             &format!("INSERT INTO t VALUES (length({RANDOM_UUID}), 0)"),
             "SELECT (SELECT n FROM t WHERE k = 2) FROM t WHERE k = 1",
             "SELECT n FROM t WHERE k = 1 UNION SELECT n FROM t",

@@ -329,3 +329,19 @@ fn nodes_that_get_no_word_from_the_voters_judge_for_themselves() -> Outcome {
         Ok(())
     })
 }
+
+#[test]
+fn known_issue_a_death_shows_late_if_the_fleet_shrinks_to_thirteen_meanwhile() -> Outcome {
+    let mut times = Vec::new();
+    for wait in (8..14).map(|it| it * 500 * MILLI) {
+        let world = &mut crowd(meshrow_seeds::seed(0), 2, 7)?;
+        let others = by_seat(world).1;
+        let (victim, leaver) = (others[0], others[1]);
+        world.isolate(&[victim]);
+        world.run(wait)?;
+        world.leave(leaver);
+        times.push(wait + time_until(world, &all_but(world, &[victim, leaver]), &[victim], false)?);
+    }
+    assert!(times.iter().any(|it| *it > PROMISED), "{times:?}");
+    Ok(())
+}

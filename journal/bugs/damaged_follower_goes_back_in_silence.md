@@ -6,6 +6,8 @@
 
 **Cause.** It discarded its outline with its files, so it told the next upstream that it had shown nothing.
 
-**Fix.** The outline and the count of setbacks go into the file `discarded` first, and judge the next copy. For a file that no longer opens, the file `outline` has a second copy, which the log brings up to date. That costs two more syncs for each 10 s or 8 MB of changes. If the log is damaged too, the writes since that copy are forgotten.
+**Fix.** The outline and the count of setbacks go into the file `discarded` first, and judge the next copy. For a file that no longer opens, the file `outline` has a second copy, which the log brings up to date. That costs two more syncs for each 10 s or 8 MB of changes.
 
-**Tests.** `a_damaged_copy_is_not_replaced_by_one_that_lacks_a_write_unless_it_says_so` and `a_copy_that_no_longer_opens_still_tells_which_writes_it_has_shown`.
+At first a damaged log still lost the writes since that copy in silence, even beside a sound `data.db`. Their only record is gone, so nothing can judge the next copy by them. The follower now counts a setback and warns, unless its mark or an unbroken log proves that it has forgotten nothing. Often it has then lost nothing, so the warning says that it *may* have gone back. Refusing until a rewind would stop a follower for each damaged log.
+
+**Tests.** `a_damaged_copy_is_not_replaced_by_one_that_lacks_a_write_unless_it_says_so`, `a_copy_that_no_longer_opens_still_tells_which_writes_it_has_shown`, `it_counts_a_setback_once_damage_has_left_no_record_of_its_last_writes` and `a_log_that_is_lost_after_a_clean_stop_is_no_setback`.

@@ -19,8 +19,9 @@ An upstream keeps three moments, and takes none that is in use. So three slow co
 
 A fourth moment is now kept for followers that have lost their stream, and the next of those may replace it after 3 s. The first three still always finish. A follower whose comparison fails on its own side gives its moment back.
 The fourth costs up to a 64th of the memory budget, and the pages that change while it lives. If four slow followers lose their streams, one that needs over 3 s can still wait for one of them.
+Doubling those 3 s at each replacement would let it finish. But a quick follower would then wait for minutes behind a slow one, so we did not build that.
 
-**Test.** `slow_copies_do_not_keep_a_schema_change_from_a_follower_that_was_streaming`.
+**Tests.** `slow_copies_do_not_keep_a_schema_change_from_a_follower_that_was_streaming`, and `known_issue_followers_that_have_lost_their_streams_take_the_fourth_moment_from_each_other` for what remains.
 
 ## `ADD COLUMN` stopped a follower that had 1.5 times its file's size free
 

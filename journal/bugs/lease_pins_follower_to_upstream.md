@@ -6,6 +6,14 @@
 
 **Cause.** A holder of leases that loses the voters replaces its row in `meshrow_presence`. The follower shows that write, and then every fresh upstream lacks it.
 
-**Fix.** A member that is cut off alone no longer replaces that row, which ends the case that was found. One that is cut off with others still must, and nothing was tried for that. An outline does not tell a node's own writes from its clients'.
+**Fix.** A member that is cut off alone no longer replaces that row, which ends the case that was found. One that is cut off with others still must, and janitors and expiry write there too. So the follower now looks before it shows such a write. Once its upstream is 2 s stale and has got no fresher for 1.5 s, it holds the next write back for up to 3 s. It asks its other upstreams meanwhile, and moves to one that is fresh. It does so once for each cut.
 
-**Test.** `known_issue_a_holder_that_is_cut_off_with_others_writes_though_no_client_does` shows the write. A test on five processes showed the whole fault in only one run of nine, and we did not find out why.
+| Other option | Why not |
+|---|---|
+| Let the follower go back over a node's own writes | An outline does not tell them from clients' writes, and its tokens have covered them |
+| The upstream keeps such writes from its streams | Its own tokens would hang on a follower that has nowhere else to go |
+| Leave any upstream that is 2 s stale | Followers would flock from one that only lags, and each move costs a comparison |
+
+A write in the first 2 s of a cut still keeps the follower there, whoever makes it. A holder waits longer than that.
+
+**Tests.** `it_asks_all_others_once_before_the_first_write_of_an_upstream_that_has_lost_touch` and `a_write_of_a_cut_off_upstream_does_not_keep_it_from_a_fresh_one`.

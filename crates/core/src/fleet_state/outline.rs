@@ -62,6 +62,11 @@ pub enum Standing {
 }
 
 impl Advance {
+    /// Whether the last transaction that it brings of some origin has changed rows.
+    pub fn ends_with_write(&self) -> bool {
+        self.origins.iter().any(|(_, [_, age, _])| *age == 0)
+    }
+
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
@@ -180,8 +185,14 @@ impl FleetState {
     }
 
     /// Whether a follower that has shown so much, and has these [`runs`](Self::runs), would go backwards
-    /// by taking this copy's rows.
-    pub fn standing(&self, shown: &Reach, runs: &[HlcTimestamp]) -> Standing {
+    /// by taking this copy's rows. An operator has given up the side of a fork whose
+    /// [lineage](Self::lineage) is `forsaken` for this copy's.
+    pub fn standing(
+        &self,
+        shown: &Reach,
+        runs: &[HlcTimestamp],
+        forsaken: Option<u32>,
+    ) -> Standing {
         if self.fleet != shown.fleet {
             return Standing::OtherFleet;
         }
@@ -195,9 +206,10 @@ impl FleetState {
         // A side that has used force has always done that, so there it proves nothing.
         let has_cut_short = self.decreed.forced.0 == 0
             && runs.iter().any(|it| self.is_closed(it.origin) && !self.has_record_of(*it));
+        let is_forsaken = forsaken == Some(shown.sealed.lineage);
         if has_decrees && lacking.peek().is_none() {
             Standing::Covers
-        } else if (has_decrees || has_cut_short) && lacking.all(is_final) {
+        } else if (has_decrees || has_cut_short || is_forsaken) && lacking.all(is_final) {
             Standing::HasGivenUp
         } else {
             Standing::Behind

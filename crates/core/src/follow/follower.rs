@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 
 use super::clocks::Clocks;
-use super::wire::{Beat, Fitness, Hello, Place};
+use super::crossing::Crossing;
+use super::wire::{Batch, Beat, Fitness, Hello, Place};
 use crate::fleet_state::{FleetState, Standing};
 use crate::ids::{MILLI, Micros, SECOND};
 
@@ -25,6 +26,9 @@ const LEAST_GAIN: Micros = 100 * MILLI;
 const STAY: (Micros, Micros) = (10 * SECOND, 3600 * SECOND);
 /// It returns only to an upstream that is fresher than this.
 const FRESH: Micros = 2 * SECOND;
+/// One that is not, and has got no fresher for this long, may be cut off. Members hear from the voters
+/// every second.
+const STANDSTILL: Micros = 1500 * MILLI;
 
 /// One comparison or stream. What it reports after a pause or a storage error is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,13 +64,25 @@ impl Terms {
 
     /// Whether it takes the follower backwards, or else why the follower must not use it.
     pub fn judge(self, own: &FleetState, offered: &FleetState) -> Result<bool, Standing> {
-        match own.reach().map_or(Standing::Covers, |shown| offered.standing(&shown, &own.runs())) {
+        // Only the upstream knows of its crossing, and it makes no such offer without one.
+        let forsaken = Crossing::between(own, offered).and_then(|it| it.forsaken_for(offered));
+        match standing(own, offered, forsaken) {
             Standing::Covers => Ok(false),
             Standing::HasGivenUp => Ok(true),
             _ if self.may_rewind => Ok(true),
             refusal => Err(refusal),
         }
     }
+
+    /// What an offer that it has accepted proves to its own followers. A rewind is for this one alone.
+    pub fn crossing(self, own: &FleetState, offered: &FleetState) -> Option<Crossing> {
+        let is_proven = !self.may_rewind && standing(own, offered, None) == Standing::Behind;
+        Crossing::between(own, offered).filter(|_| is_proven)
+    }
+}
+
+fn standing(own: &FleetState, offered: &FleetState, forsaken: Option<u32>) -> Standing {
+    own.reach().map_or(Standing::Covers, |shown| offered.standing(&shown, &own.runs(), forsaken))
 }
 
 /// How an attempt ended, unless it was a comparison that succeeded.
@@ -90,6 +106,16 @@ pub struct Due<T> {
 enum Queued<T> {
     Item(T),
     Fresh(Micros),
+}
+
+/// What its upstream's beats say of a cut between that one and the fleet.
+#[derive(Clone, Copy)]
+enum Touch {
+    /// The date of the last beat that made the follower fresher.
+    Kept(Micros),
+    Lost,
+    /// It has looked for another upstream since.
+    LostAndLooked,
 }
 
 /// `T` is something to show: the result of a comparison, or batches.
@@ -116,6 +142,7 @@ pub struct Follower<T> {
     /// When it last left an upstream for one that is listed earlier, and how long it now stays.
     returned: (Micros, Micros),
     is_returning: bool,
+    touch: Touch,
     /// The copy has all that the fleet had acknowledged by the first time. So will it by the second, once the queue is shown.
     fresh_at: (Option<Micros>, Option<Micros>),
     /// It may not answer until it is as fresh as this.
@@ -145,6 +172,7 @@ impl<T> Follower<T> {
             looks_left: 0,
             returned: (0, STAY.0),
             is_returning: false,
+            touch: Touch::Kept(0),
             fresh_at: (None, None),
             must_reach: Some(Micros::MAX),
             rng: fastrand::Rng::with_seed(seed),
@@ -294,6 +322,20 @@ impl<T> Follower<T> {
         (0..self.upstreams).filter(is_rival).collect()
     }
 
+    /// The rivals to ask before it takes these batches of its stream. Once it has shown a write of an
+    /// upstream that is cut off, it cannot leave before the heal. Leases and expiry make such writes
+    /// within seconds, so it asks before the first.
+    pub fn rivals_before(&mut self, batches: &[Batch]) -> Vec<usize> {
+        let has_write = |it: &Batch| {
+            it.effects().len() > 0 || it.advance().is_ok_and(|it| it.ends_with_write())
+        };
+        if !matches!(self.touch, Touch::Lost) || !batches.iter().any(has_write) {
+            return Vec::new();
+        }
+        self.touch = Touch::LostAndLooked;
+        (0..self.upstreams).filter(|it| *it != self.attempt.upstream).collect()
+    }
+
     /// How long a stream is to run before each round of asking its [rivals](Self::rivals).
     pub fn stay(&mut self, now: Micros) -> Option<Micros> {
         if now >= self.returned.0 + STAY.1 {
@@ -358,7 +400,11 @@ impl<T> Follower<T> {
             && self.fresh_at.1.is_none_or(|known| at >= known + LEAST_GAIN)
         {
             self.queue.push_back((now + self.delay, Queued::Fresh(at)));
-            self.fresh_at.1 = Some(at);
+            (self.fresh_at.1, self.touch) = (Some(at), Touch::Kept(sent_at));
+        } else if beat.stale >= Some(FRESH)
+            && matches!(self.touch, Touch::Kept(at) if sent_at >= at + STANDSTILL)
+        {
+            self.touch = Touch::Lost;
         }
         if !is_first {
             self.failures = 0;

@@ -18,11 +18,13 @@
 //! | `tree`, `compare`, `answers` | Finding the rows in which two tables differ |
 //! | `changes`, `ring` | Making batches, and keeping them for all streams |
 //! | `follower`, `clocks` | Choosing an upstream, the delay, pausing and staleness |
+//! | `crossing` | Following an upstream to the other side of a fork |
 
 mod answers;
 mod changes;
 mod clocks;
 mod compare;
+mod crossing;
 mod follower;
 mod ring;
 mod tree;
@@ -31,6 +33,7 @@ mod wire;
 pub use self::answers::Answers;
 pub use self::changes::Touched;
 pub use self::compare::{Draft, compare};
+pub use self::crossing::Crossing;
 pub use self::follower::{Attempt, Due, Ending, Follower, Step, Terms};
 pub use self::ring::{Cursor, Gone, READ_BYTES, Ring};
 pub use self::tree::{Row, Shape, Table, Tree};

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use meshrow_core::fleet_state::{Advance, FleetState};
-use meshrow_core::follow::{Follower, Place, Scope};
+use meshrow_core::follow::{Crossing, Follower, Place, Scope};
 use meshrow_core::ids::{MemberId, Micros};
 use meshrow_store::budget::STACK_BYTES;
 use meshrow_store::{Database, Readers, refused};
@@ -20,7 +20,7 @@ use super::moment::Moment;
 use super::notes::{DISCARDED, DOUBTED, SOURCES};
 use super::now;
 use super::replica::Replica;
-use super::upstream::Hub;
+use super::upstream::{Hub, note_crossing};
 use super::writer::Writer;
 use crate::directory::if_there;
 use crate::recovery;
@@ -49,6 +49,8 @@ pub struct Condition {
     pub setbacks: u64,
     /// When this process last did.
     pub went_back_at: Option<Instant>,
+    /// It only may have: damage had left no record of what it had last shown.
+    pub is_unsure: bool,
 }
 
 /// Clones share it.
@@ -109,6 +111,15 @@ impl Following {
 
     pub(super) fn hub(&self) -> &Arc<Hub> {
         &self.0.hub
+    }
+
+    pub(super) fn path(&self) -> &std::path::Path {
+        self.0.dir.path()
+    }
+
+    /// For its own followers' sake. This blocks.
+    pub fn note_crossing(&self, crossing: Option<Crossing>) -> Result<(), Error> {
+        note_crossing(&self.0.dir, crossing)
     }
 
     pub fn id(&self) -> MemberId {

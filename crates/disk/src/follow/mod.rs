@@ -27,6 +27,7 @@ pub use self::backlog::{Backlog, Item};
 pub use self::draft::Draft;
 pub use self::following::{Condition, Following, Settings};
 pub use self::moment::Moment;
+pub(crate) use self::upstream::note_crossing;
 pub use self::upstream::{Stream, Upstream};
 
 /// The steady clock of followers and their upstreams. It counts the machine's sleep, and begins high

@@ -1,6 +1,7 @@
 //! What a follower must remember apart from its rows, each in a small file of its directory.
 
 use std::io::{self, Write};
+use std::path::Path;
 
 use meshrow_core::follow;
 use serde::Serialize;
@@ -24,6 +25,8 @@ pub(super) const NARROWED: Note = Note("narrowed");
 pub(super) const DOUBTED: Note = Note("doubted");
 /// The URLs of the upstreams that its rows may have come from. The latest is last.
 pub(super) const SOURCES: Note = Note("sources");
+/// The node's latest [`Crossing`](follow::Crossing). A member has it too.
+pub(super) const CROSSED: Note = Note("crossed");
 
 impl Note {
     pub fn is_in(self, dir: &Directory) -> bool {
@@ -31,7 +34,11 @@ impl Note {
     }
 
     pub fn read<T: DeserializeOwned>(self, dir: &Directory) -> Option<T> {
-        follow::decode(&std::fs::read(dir.path().join(self.0)).ok()?).ok()
+        self.read_at(dir.path())
+    }
+
+    pub fn read_at<T: DeserializeOwned>(self, dir: &Path) -> Option<T> {
+        follow::decode(&std::fs::read(dir.join(self.0)).ok()?).ok()
     }
 
     pub fn write(self, dir: &Directory, value: &impl Serialize) -> io::Result<()> {

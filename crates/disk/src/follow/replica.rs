@@ -13,7 +13,7 @@ use meshrow_log::{Log, Position};
 use meshrow_store::{Commit, Database};
 use serde::{Deserialize, Serialize};
 
-use super::mark::Count;
+use super::mark::{Count, Mark};
 use super::notes::OUTLINE;
 use crate::directory::if_there;
 use crate::{Directory, Error, random_id};
@@ -50,6 +50,15 @@ pub(super) struct Replica {
     saved: (Position, Instant),
     /// Whether [`OUTLINE`] is as new as that.
     is_noted: bool,
+}
+
+/// What is known of a damaged copy.
+#[derive(Default)]
+pub(super) struct Remains {
+    pub outline: FleetState,
+    pub setbacks: u64,
+    /// The outline is known to have every write that the copy has shown.
+    pub is_whole: bool,
 }
 
 fn damaged(why: impl std::fmt::Display) -> Error {
@@ -111,18 +120,25 @@ impl Replica {
         })
     }
 
-    /// The outline and the setbacks of a copy that does not open, as far as its other files tell.
-    pub fn remains(dir: &Directory, options: &meshrow_log::Options) -> Option<(FleetState, u64)> {
-        let Saved { log: id, position, outline, setbacks, .. } = OUTLINE.read(dir)?;
+    /// What a copy that does not open has shown, as far as its other files tell.
+    pub fn remains(dir: &Directory, options: &meshrow_log::Options, mark: &Mark) -> Remains {
+        let Some(Saved { log: id, mut count, position, outline, setbacks, .. }) = OUTLINE.read(dir)
+        else {
+            return Remains::default();
+        };
         let mut outline = FleetState::from(&outline);
-        let log = Log::open(&dir.log_path(), options.clone()).ok().flatten();
-        if let Some((log, _)) = log.filter(|it| it.0.id() == id) {
-            let reader = log.reader();
-            let records = reader.replay(position).into_iter().flatten();
-            let batches = records.map_while(|it| Batch::from_body(0, it.ok()?.1.payload).ok());
-            batches.map_while(|it| it.advance().ok()).for_each(|it| outline.advance(&it));
-        }
-        Some((outline, setbacks))
+        let mut replay_to_end = || {
+            let log = Log::open(&dir.log_path(), options.clone()).ok()?;
+            let (log, findings) = log.filter(|it| it.0.id() == id)?;
+            for record in log.reader().replay(position).ok()? {
+                let batch = Batch::from_body(0, record.ok()?.1.payload).ok()?;
+                outline.advance(&batch.advance().ok()?);
+                count.1 += 1;
+            }
+            (!findings.torn).then_some(())
+        };
+        let is_log_whole = replay_to_end().is_some();
+        Remains { outline, setbacks, is_whole: mark.is_reached_by(count).unwrap_or(is_log_whole) }
     }
 
     /// Call it after each save, and before the log is trimmed. A failure costs only the second copy.
@@ -266,6 +282,7 @@ impl Replica {
         if self.log.end() != self.saved.0 {
             self.save()?;
         }
+        self.note_outline(dir);
         if let Some(place) = place {
             let body = follow::encode(&(self.count(), place));
             // Without it, the next start compares.

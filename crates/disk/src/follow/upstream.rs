@@ -1,12 +1,13 @@
 //! What a node keeps for all of its followers together.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use meshrow_core::follow::{Cursor, Gone, Place, Ring, Scope};
+use meshrow_core::follow::{Crossing, Cursor, Gone, Place, Ring, Scope};
 use meshrow_core::ids::Micros;
 use meshrow_core::rows::TableId;
 use meshrow_store::{Schema, budget};
@@ -15,9 +16,10 @@ use tokio::sync::watch;
 
 use super::following::Following;
 use super::moment::Moment;
+use super::notes::CROSSED;
 use super::now;
 use super::tail::Tail;
-use crate::{Disk, Error};
+use crate::{Directory, Disk, Error};
 
 /// How often streams are told how stale their upstream is.
 pub(super) const BEAT: Duration = Duration::from_millis(250);
@@ -81,16 +83,28 @@ enum Source {
 pub struct Upstream {
     hub: Arc<Hub>,
     source: Source,
+    dir: PathBuf,
+}
+
+/// Call it before the node's rows are replaced. It says nothing until they are.
+pub(crate) fn note_crossing(dir: &Directory, crossing: Option<Crossing>) -> Result<(), Error> {
+    Ok(crossing.map_or(Ok(()), |it| CROSSED.write(dir, &it))?)
 }
 
 impl Upstream {
     pub fn of_member(disk: &Disk) -> Self {
-        let hub = Hub::new();
-        Self { source: Source::Member(Tail::new(disk.shared.clone(), hub.clone())), hub }
+        let (hub, dir) = (Hub::new(), disk.shared.db_path.with_file_name(""));
+        Self { source: Source::Member(Tail::new(disk.shared.clone(), hub.clone())), hub, dir }
     }
 
     pub fn of_follower(following: &Following) -> Self {
-        Self { hub: following.hub().clone(), source: Source::Follower(following.clone()) }
+        let (hub, dir) = (following.hub().clone(), following.path().into());
+        Self { hub, source: Source::Follower(following.clone()), dir }
+    }
+
+    /// How it last left a side of a fork. This blocks.
+    pub fn crossing(&self) -> Option<Crossing> {
+        CROSSED.read_at(&self.dir)
     }
 
     /// The tables as they are now. This blocks.

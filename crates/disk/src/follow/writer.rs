@@ -15,7 +15,7 @@ use super::following::Inner;
 use super::mark::Mark;
 use super::notes::{DISCARDED, DOUBTED, NARROWED, UNPROVEN};
 use super::now;
-use super::replica::Replica;
+use super::replica::{Remains, Replica};
 use super::room::Room;
 use super::upstream::BEAT;
 use crate::Error;
@@ -106,17 +106,13 @@ impl<'a> Writer<'a> {
                 std::mem::replace(&mut self.readers, Readers::open(&shared.db_path)).withdraw();
                 (self.admission, self.may_answer, self.scrub) = (None, false, None);
             }
-            let is_known = self.inner.discarded.lock().is_some();
-            let remains = || Replica::remains(dir, &shared.options.log).filter(|_| !is_known);
-            let held = closing.map(|it| (it.outline, it.setbacks));
-            let lost = is_damaged.then(|| held.or_else(remains)).flatten();
-            if let Some((outline, setbacks)) = lost.filter(|it| !it.0.is_empty()) {
-                let shown = (outline.advance_since(&FleetState::default()), setbacks);
-                // Without the file it is remembered until the process ends.
-                let _ = DISCARDED.write(dir, &shown);
-                *self.inner.discarded.lock() = Some(shown);
-            }
+            let held = closing.map(|it| Remains {
+                outline: it.outline,
+                setbacks: it.setbacks,
+                is_whole: true,
+            });
             if is_damaged {
+                self.note_discarded(held);
                 // It holds nothing that an upstream lacks.
                 tracing::warn!(
                     "this follower's files were damaged, so it copies them again: {error}"
@@ -184,6 +180,32 @@ impl<'a> Writer<'a> {
             (it.may_answer, it.failure, it.setbacks) = (self.may_answer, None, setbacks);
         });
         Ok(())
+    }
+
+    /// Keeps what a damaged copy has shown, to judge the next one by. If some of that is unknown, nothing
+    /// can prove that the next is no step back, so it counts as one.
+    fn note_discarded(&self, held: Option<Remains>) {
+        let Inner { dir, shared, discarded, condition, .. } = &**self.inner;
+        let is_known = discarded.lock().is_some();
+        let remains =
+            || (!is_known).then(|| Replica::remains(dir, &shared.options.log, &self.mark));
+        let Some(Remains { outline, setbacks, is_whole }) = held.or_else(remains) else { return };
+        let is_unsure = !is_whole && !UNPROVEN.is_in(dir);
+        if outline.is_empty() && !is_unsure {
+            return;
+        }
+        let setbacks = setbacks + u64::from(is_unsure);
+        let shown = (outline.advance_since(&FleetState::default()), setbacks);
+        // Without the file it is remembered until the process ends.
+        let _ = DISCARDED.write(dir, &shown);
+        *discarded.lock() = Some(shown);
+        if is_unsure {
+            tracing::warn!("this follower may go back: no file tells which writes it last showed");
+            condition.send_modify(|it| {
+                (it.setbacks, it.went_back_at, it.is_unsure) =
+                    (setbacks, Some(Instant::now()), true);
+            });
+        }
     }
 
     fn forget_discarded(&self) -> Result<(), Error> {
@@ -268,6 +290,7 @@ impl<'a> Writer<'a> {
         *self.inner.hub.fresh_at.lock() = fresh_at;
         if may_answer && !self.may_answer {
             replica.begin_life()?;
+            replica.note_outline(&self.inner.dir);
             UNPROVEN.remove(&self.inner.dir)?;
             self.may_answer = true;
             self.mark.set(replica.count());
@@ -340,8 +363,10 @@ impl<'a> Writer<'a> {
             replica.db.set_hidden(!self.may_answer)?;
         }
         if goes_back {
-            let setbacks = (replica.setbacks, Some(Instant::now()));
-            self.inner.condition.send_modify(|it| (it.setbacks, it.went_back_at) = setbacks);
+            let setbacks = (replica.setbacks, Some(Instant::now()), false);
+            self.inner
+                .condition
+                .send_modify(|it| (it.setbacks, it.went_back_at, it.is_unsure) = setbacks);
         }
         self.inner.shared.stats.lock().snapshots_installed += 1;
         self.begin_epoch(replica)?;

@@ -115,11 +115,12 @@ impl<'scope> Snapshots<'scope, '_> {
                 });
             }
         };
+        let gives_way = self.gives_way;
         match self.merge.take() {
             // A merge that has failed says so itself.
             Some(merge) => drop(merge.send(image)),
             None => self.spawn("snapshot-merge", move || {
-                let outcome = install::replace_with(context, donor, image);
+                let outcome = install::replace_with(context, donor, image, gives_way);
                 context.run.tell_snapshots(Input::Merged(id, outcome));
             }),
         }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::engine::Event;
 use meshrow_core::fleet_state::FleetState;
+use meshrow_core::follow::Crossing;
 use meshrow_core::ids::MemberId;
 use meshrow_core::replica::install::{self, Failure, Handover};
 use meshrow_core::replica::sequel::Sequel;
@@ -25,6 +26,7 @@ use super::receive::Received;
 use super::{Context, chunk_spool};
 use crate::client::replies;
 use crate::directory::identity::Identity;
+use crate::follow::note_crossing;
 use crate::large::{Ready, Staged};
 use crate::writer::Writer;
 use crate::writer::command::{Freeze, MergeSnapshot, ReplaceBySnapshot};
@@ -56,8 +58,15 @@ impl Awaited<'_> {
     }
 }
 
-/// Installs an image in place of an expelled node's state.
-pub fn replace_with(context: &Context, donor: FleetState, image: Received) -> Result<(), Error> {
+/// Installs an image in place of an expelled node's state. It `gives_way` if an operator has ordered it to.
+pub fn replace_with(
+    context: &Context,
+    donor: FleetState,
+    image: Received,
+    gives_way: bool,
+) -> Result<(), Error> {
+    let crossing = Crossing::between(&context.run.shared.committed.lock().fleet_state, &donor);
+    note_crossing(context.dir, crossing.filter(|_| gives_way))?;
     let mut db = Database::open_scratch(image.staged.path())?;
     // This node's own state is about to go, and it answers nobody meanwhile.
     meshrow_store::check_structure(db.connection())?;

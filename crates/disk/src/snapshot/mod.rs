@@ -110,6 +110,8 @@ struct Snapshots<'scope, 'env> {
     replaces: bool,
     /// See [`Site::is_joining`].
     is_joining: bool,
+    /// See [`Site::gives_way_to`].
+    gives_way: bool,
     installing: Option<ImageId>,
     /// What the last image that was accepted holds.
     offered: FleetState,
@@ -135,6 +137,7 @@ pub fn run(context: &Context, inputs: Receiver<Input>) {
             state: State::Waiting,
             replaces: false,
             is_joining: false,
+            gives_way: false,
             installing: None,
             offered: FleetState::default(),
             load: Load::new(),
@@ -180,6 +183,7 @@ impl<'scope, 'env> Snapshots<'scope, 'env> {
         match input {
             Input::Start { donors, expelled, site } => {
                 (self.phases, self.is_joining) = (Phases::new(), site.is_joining);
+                self.gives_way = site.gives_way_to.is_some();
                 self.leftover.iter().for_each(|leftover| self.transfer.resume(leftover.partial));
                 self.transfer.start(
                     now,

@@ -2,6 +2,7 @@
 
 mod disks;
 mod faults;
+mod forks;
 mod grants;
 mod holding_back;
 mod protocol;

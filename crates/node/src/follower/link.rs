@@ -4,6 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use meshrow_api::{ApiError, Code};
 use meshrow_client::Client;
 use meshrow_core::fleet_state::FleetState;
@@ -242,6 +244,16 @@ impl Link {
 
     async fn hand_on(&mut self, attempt: Attempt, batches: Vec<Batch>) -> Result<(), Failure> {
         if let Some(to) = batches.last().map(|it| it.to) {
+            let rivals = self.follower.following.with(|it| it.rivals_before(&batches));
+            let (node, follower) = (&self.node, &*self.follower);
+            let leaving = async {
+                while !leaves_for_any(node, follower, attempt, &rivals).await {
+                    tokio::time::sleep(SILENCE / 6).await;
+                }
+            };
+            if !rivals.is_empty() && tokio::time::timeout(SILENCE, leaving).await.is_ok() {
+                return Err(Failure(Ending::Closed, "it may be cut off".into()));
+            }
             let item = self.backlog.hold(batches).await.map_err(failed)?;
             self.follower.following.with(|it| it.on_batches(attempt, now(), to, item));
         }
@@ -251,24 +263,40 @@ impl Link {
 
 /// Resolves once the follower has decided to leave its stream for a rival upstream.
 async fn await_return(node: &Node, follower: &Follower, attempt: Attempt) {
-    let probe = async |upstream: usize| {
-        let client = follower.clients.lock()[upstream].clone();
-        let reply = client.ask_upstream(follow::encode(&Request::Probe), SILENCE).await.ok()?;
-        let reply = reply.whole().await.ok()?;
-        let is_itself = follow::decode::<(Fitness, u64)>(&reply).is_ok_and(|it| it.1 == *PROCESS);
-        follow::decode(&reply).ok().filter(|_| !is_itself)
-    };
     while let Some(stay) = follower.following.with(|it| it.stay(now())) {
         tokio::time::sleep(Duration::from_micros(stay)).await;
         for upstream in follower.following.with(|it| it.rivals(now())) {
-            let Some(fitness) = probe(upstream).await else { continue };
-            let (answer, is_followed) = ((upstream, fitness), node.is_followed());
-            if follower.following.with(|it| it.on_fitness((attempt, now()), answer, is_followed)) {
+            if leaves_for_any(node, follower, attempt, &[upstream]).await {
                 return;
             }
         }
     }
     std::future::pending().await
+}
+
+/// Asks those rivals at once, and says whether the follower has decided to leave its stream for one.
+async fn leaves_for_any(
+    node: &Node,
+    follower: &Follower,
+    attempt: Attempt,
+    rivals: &[usize],
+) -> bool {
+    let mut answers = FuturesUnordered::from_iter(rivals.iter().map(|it| probe(follower, *it)));
+    while let Some(answer) = answers.next().await {
+        let (Some(answer), is_followed) = (answer, node.is_followed()) else { continue };
+        if follower.following.with(|it| it.on_fitness((attempt, now()), answer, is_followed)) {
+            return true;
+        }
+    }
+    false
+}
+
+async fn probe(follower: &Follower, upstream: usize) -> Option<(usize, Fitness)> {
+    let client = follower.clients.lock()[upstream].clone();
+    let reply = client.ask_upstream(follow::encode(&Request::Probe), SILENCE).await.ok()?;
+    let reply = reply.whole().await.ok()?;
+    let is_itself = follow::decode::<(Fitness, u64)>(&reply).is_ok_and(|it| it.1 == *PROCESS);
+    Some((upstream, follow::decode(&reply).ok().filter(|_| !is_itself)?))
 }
 
 /// It runs on a thread of its own.
@@ -321,6 +349,7 @@ impl Comparison {
             *unfinished = failure.is_some().then_some(draft);
             return Err(failure.unwrap_or_else(|| failed_here(&error)));
         }
+        following.note_crossing(terms.crossing(&own, &outline)).map_err(|it| failed_here(&it))?;
         let item = draft.finish(outline, goes_back);
         let mut sources = self.follower.sources.lock();
         sources.add(upstream);

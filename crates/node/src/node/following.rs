@@ -11,6 +11,8 @@ use super::{Node, unblock};
 use crate::follower::{Follower, Order};
 
 const WENT_BACK: &str = "this follower has gone back to rows that lack writes which it had shown";
+const MAY_HAVE_GONE_BACK: &str =
+    "this follower may have gone back: damage left no record of the last writes that it had shown";
 const WARNS_FOR: Duration = Duration::from_secs(3600);
 
 impl Node {
@@ -107,8 +109,10 @@ impl Node {
     pub(super) fn follower_view(&self) -> Option<Status> {
         let (follower, follow) = self.0.follower.as_ref().zip(self.0.config.follow.as_ref())?;
         let progress = follower.progress.lock().clone();
-        let Condition { setbacks, went_back_at, .. } = *follower.following.conditions().borrow();
+        let Condition { setbacks, went_back_at, is_unsure, .. } =
+            *follower.following.conditions().borrow();
         let has_just_gone_back = went_back_at.is_some_and(|at| at.elapsed() < WARNS_FOR);
+        let went_back = if is_unsure { MAY_HAVE_GONE_BACK } else { WENT_BACK };
         let failures = follow.upstreams.iter().zip(progress.failures);
         let failures =
             failures.filter_map(|(url, why)| Some(format!("it cannot follow {url}: {}", why?)));
@@ -124,7 +128,7 @@ impl Node {
         let status = Status {
             member: follower.following.id().to_string(),
             stale_seconds: follower.staleness().map(|it| it.as_secs_f64()),
-            warnings: failures.chain(has_just_gone_back.then(|| WENT_BACK.into())).collect(),
+            warnings: failures.chain(has_just_gone_back.then(|| went_back.into())).collect(),
             following: Some(following),
             lag: follower.lag.history(),
             ..Status::default()

@@ -155,9 +155,12 @@ impl Node {
     /// Gives an encoded [`Offer`].
     pub async fn greet_follower(&self, caller: &Caller, hello: Hello) -> Result<Vec<u8>, ApiError> {
         let (arrived, readers) = (Instant::now(), self.readers()?);
+        let upstream = self.0.followers.upstream.clone();
+        let crossing = unblock(move || Ok(upstream.crossing())).await?;
         let check = |own: &FleetState| {
-            let why =
-                hello.shown.as_ref().and_then(|shown| shortfall(own.standing(shown, &hello.runs)));
+            let forsaken = crossing.and_then(|it| it.forsaken_for(own));
+            let standing = hello.shown.as_ref().map(|it| own.standing(it, &hello.runs, forsaken));
+            let why = standing.and_then(shortfall);
             why.map_or(Ok(()), |why| Err(ApiError::new(Code::Conflict, why)))
         };
         while self.0.disk.with_fleet_state(check).is_err() && arrived.elapsed() < AHEAD {

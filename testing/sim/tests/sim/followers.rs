@@ -194,19 +194,26 @@ fn with_a_delay_it_leaves_a_stale_upstream_that_sends_batches_once_another_is_fr
     assert!(matches!(follower.step(32 * SECOND), Step::Compare(it, _) if it.upstream == 1));
 }
 
-/// A follower that shows that write cannot leave the cut, since every fresh upstream then lacks it.
+/// A holder of leases that is cut off with others replaces its presence row, though no client writes.
 #[test]
-fn known_issue_a_holder_that_is_cut_off_with_others_writes_though_no_client_does() {
-    use meshrow_core::lease::{Holder, LeaseId, Outlook};
-
-    let id = LeaseId { holder: meshrow_core::ids::MemberId(1), nonce: 1 };
-    let mut holder = Holder::new(id.holder, 0);
-    holder.grant(0, id, 60);
-    holder.replaced(holder.fears());
-    for (now, has_voters) in [(0, true), (SECOND, false), (3 * SECOND, false)] {
-        let (has_voice, is_alone, region) = (true, false, (2, 2));
-        holder.observe(&Outlook { now, has_voice, has_voters, is_alone, region, duty: None });
-        holder.renew(id);
-        assert_eq!(holder.wants_presence(true).is_some(), now == 3 * SECOND);
-    }
+fn it_asks_all_others_once_before_the_first_write_of_an_upstream_that_has_lost_touch() {
+    let batch = |sections: &[(u32, &[u8])]| [follow::Batch::new(1, sections, &Default::default())];
+    let (report, write) = (batch(&[]), batch(&[(1, b"row")]));
+    let (mut follower, attempt) = with_last_upstream();
+    let hear = |follower: &mut Follower<()>, beats: &[(u64, u64)]| {
+        for (second, stale) in beats {
+            let beat = follow::Beat { sent_at: second * SECOND, stale: Some(stale * SECOND) };
+            follower.on_beat(attempt, second * SECOND, beat);
+        }
+    };
+    // One that lags, but goes on getting fresher, is not cut off.
+    hear(&mut follower, &[(0, 0), (1, 1), (4, 3), (5, 4), (6, 3)]);
+    assert_eq!(follower.rivals_before(&write), [0; 0]);
+    hear(&mut follower, &[(7, 4), (8, 5)]);
+    assert_eq!(follower.rivals_before(&report), [0; 0]);
+    assert_eq!(follower.rivals_before(&write), [0, 1]);
+    hear(&mut follower, &[(9, 6)]);
+    assert_eq!(follower.rivals_before(&write), [0; 0]);
+    hear(&mut follower, &[(10, 0), (12, 2)]);
+    assert_eq!(follower.rivals_before(&write), [0, 1]);
 }

@@ -79,15 +79,18 @@ fn a_follower_of_one_side_of_a_fork_goes_back_once_the_other_has_retired_that_si
     forced[0].write(&[]);
     seal(forced);
     let shown = forced[0].fleet_state.outline();
-    let standing = |node: &Node| node.fleet_state.standing(&shown.reach().unwrap(), &shown.runs());
+    let standing =
+        |node: &Node| node.fleet_state.standing(&shown.reach().unwrap(), &shown.runs(), None);
     assert_eq!(standing(&majority[0]), Standing::Behind);
     retire(majority, ids[2]);
     seal(majority);
     assert_eq!(standing(&majority[0]), Standing::HasGivenUp);
-    // The side that used force never draws the other's followers.
-    let shown = majority[0].fleet_state.outline();
-    let standing = forced[0].fleet_state.standing(&shown.reach().unwrap(), &shown.runs());
-    assert_eq!(standing, Standing::Behind);
+    // The side that used force draws the other's followers only once it is known to have been chosen.
+    let (shown, kept) = (majority[0].fleet_state.outline(), &forced[0].fleet_state);
+    let standing = |forsaken| kept.standing(&shown.reach().unwrap(), &shown.runs(), forsaken);
+    assert_eq!(standing(None), Standing::Behind);
+    assert_eq!(standing(Some(shown.lineage().1 ^ 1)), Standing::Behind);
+    assert_eq!(standing(Some(shown.lineage().1)), Standing::HasGivenUp);
 }
 
 #[test]

@@ -224,6 +224,25 @@ fn it_leaves_an_upstream_that_is_cut_off_or_frozen() {
 }
 
 #[test]
+fn a_write_of_a_cut_off_upstream_does_not_keep_it_from_a_fresh_one() {
+    let fleet = TestFleet::up(5, 1);
+    crate::members::await_voters(&fleet, 5);
+    let (cut_off, fresh) = (fleet.n(0), fleet.n(4));
+    let (dir, follow) =
+        (tempfile::tempdir().unwrap(), format!("--follow={},{}", cut_off.url, fresh.url));
+    fleet.converge();
+    let node = Process::start(dir.path(), &[&follow]);
+    node.http.await_health();
+    fleet.partition("n0,n1").unwrap();
+    eventually("it is stale", || cut_off.status()["stale_seconds"].as_f64() > Some(5.));
+    // An outline does not tell this from what a holder of leases writes by itself.
+    cut_off.write("INSERT INTO items VALUES (1, 'cut off')").ok();
+    let token = fresh.write("INSERT INTO items VALUES (2, 'fresh')").token();
+    assert_eq!(node.http.rows_after(&token, "SELECT id FROM items"), json!([[2]]));
+    assert_eq!(following(&node.http)["setbacks"], 0);
+}
+
+#[test]
 fn a_stalled_follower_loses_its_place_and_holds_up_no_other() {
     let site = Site::with(tempfile::tempdir().unwrap(), (1, 2), "", &["--memory-mb=256"]);
     let member = site.at("n0");
@@ -317,6 +336,50 @@ fn a_copy_that_no_longer_opens_still_tells_which_writes_it_has_shown() {
     follower.await_health();
     assert_eq!(follower.rows("SELECT id FROM items"), json!([[2]]));
     assert_eq!(following(&follower)["setbacks"], 1);
+}
+
+#[test]
+fn it_counts_a_setback_once_damage_has_left_no_record_of_its_last_writes() {
+    let ruin = |file: &std::path::Path| {
+        fs::write(file, vec![0xa5; file.metadata().unwrap().len() as usize]).unwrap();
+    };
+    for (ruins_file, ruins_outline, boots) in
+        [(true, false, false), (true, true, true), (false, false, true)]
+    {
+        let site = Site::up(1, 1);
+        let (follower, dir) = (site.at("f0"), site.node("f0").unwrap().dir);
+        let (mark, member) = (mark_of(&follower), site.at("n0"));
+        eventually("it has noted an outline", || dir.join("outline").exists());
+        let outline = fs::read(dir.join("outline")).unwrap();
+        site.await_followers(&member.write("INSERT INTO items VALUES (1, 'last')").token());
+        site.kill("f0").unwrap();
+        // On a slow machine it has noted that write too.
+        fs::write(dir.join("outline"), outline).unwrap();
+        fs::read_dir(dir.join("log")).unwrap().for_each(|it| ruin(&it.unwrap().path()));
+        if ruins_file {
+            ruin(&site.file("f0"));
+            fs::write(dir.join("data.db-wal"), "").unwrap();
+        }
+        if ruins_outline {
+            ruin(&dir.join("outline"));
+        }
+        if boots {
+            fs::remove_file(mark).unwrap();
+        }
+        site.start("f0").unwrap();
+        assert_eq!((follower.count(), &following(&follower)["setbacks"]), (1, &json!(1)));
+        warns(&follower, "may have gone back");
+    }
+}
+
+#[test]
+fn a_log_that_is_lost_after_a_clean_stop_is_no_setback() {
+    let site = Site::up(1, 1);
+    site.await_followers(&site.at("n0").write("INSERT INTO items VALUES (1, 'last')").token());
+    site.stop("f0").unwrap();
+    fs::remove_dir_all(site.node("f0").unwrap().dir.join("log")).unwrap();
+    site.start("f0").unwrap();
+    assert_eq!((site.at("f0").count(), &following(&site.at("f0"))["setbacks"]), (1, &json!(0)));
 }
 
 #[test]

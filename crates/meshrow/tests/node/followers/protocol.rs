@@ -85,6 +85,26 @@ fn slow_copies_do_not_keep_a_schema_change_from_a_follower_that_was_streaming() 
 }
 
 #[test]
+fn known_issue_followers_that_have_lost_their_streams_take_the_fourth_moment_from_each_other() {
+    let site = Site::up(1, 0);
+    let (member, mut offers) = (site.at("n0"), Vec::<Offer>::new());
+    while offers.len() < 5 {
+        member.write("REPLACE INTO items VALUES (1, random())").ok();
+        let hello = Hello { since: offers.first().map(|it| it.place), ..Hello::default() };
+        let offer = thread::scope(|scope| {
+            let newcomer = scope.spawn(|| greet(&member, hello));
+            eventually("it has its answer", || {
+                offers.iter().for_each(|it| _ = is_kept(&member, it));
+                newcomer.is_finished()
+            });
+            newcomer.join().unwrap()
+        });
+        offers.extend(offer);
+    }
+    assert!(!offers.iter().all(|it| is_kept(&member, it)));
+}
+
+#[test]
 fn a_moment_that_is_in_use_outlasts_a_write_that_is_too_large_for_a_batch() {
     let site = Site::up(1, 0);
     let member = site.at("n0");

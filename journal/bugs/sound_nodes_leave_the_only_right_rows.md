@@ -12,6 +12,6 @@
 
 **Cost.** One small message to each member for each recount, from format 7 on. A voter cannot leave until the operator has chosen, or until 30 s after the damaged node has gone.
 
-**What remains.** A voter knows only what it has heard. It may go in the first seconds after its own start, or while the damaged node is down or cut off. Other sound members must then be running for it to be let go.
+**What remains.** A voter knows only what it has heard. It may go in the first seconds after its own start, or while the damaged node is down or cut off. It still needs a running peer to take over, so the last sound member is lost only if that peer is the damaged one, and has yet to speak. `known_issue_a_voter_that_has_started_while_the_refusing_member_is_down_is_let_go` shows the gap in what it knows.
 
 **Test.** `no_voter_is_let_go_while_another_member_refuses_a_table`.

@@ -40,6 +40,16 @@ fn no_voter_is_let_go_while_another_member_refuses_a_table() {
 }
 
 #[test]
+fn known_issue_a_voter_that_has_started_while_the_refusing_member_is_down_is_let_go() {
+    let fleet = filled(3, 1);
+    crate::members::await_voters(&fleet, 3);
+    damage(&fleet, &[2], WRONG);
+    await_refusals(&fleet, &[2]);
+    fleet.kill("n2").and_then(|_| fleet.kill("n0")).and_then(|_| fleet.start("n0")).unwrap();
+    assert_eq!(fleet.stop("n0").unwrap().clean_stops, 1);
+}
+
+#[test]
 fn a_node_that_lacks_a_write_to_its_wrong_row_has_not_taken_the_chosen_rows() {
     let fleet = TestFleet::up(3, 3);
     let node = fleet.n(0);

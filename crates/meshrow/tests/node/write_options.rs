@@ -272,3 +272,25 @@ fn a_strict_write_needs_two_more_copies() {
         site.write(near, "other_region=true", &sql).refused(409, "conflict", "region");
     }
 }
+
+#[test]
+fn claims_that_come_at_once_keep_to_the_rate() {
+    let site = Site::up();
+    let (node, start) = (site.http("n1"), std::sync::Barrier::new(30));
+    let insert = |at: usize| {
+        let rows = "SELECT value, 0 FROM json_each";
+        let ids = json!(Vec::from_iter((1..=900).map(|it| 1000 * at + it)));
+        start.wait();
+        As(&node, "claims").write(&format!("INSERT INTO claims {rows}('{ids}')")).status
+    };
+    let statuses = std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..30).map(|at| scope.spawn(move || insert(at))));
+        Vec::from_iter(threads.into_iter().map(|it| it.join().unwrap()))
+    });
+    // One uses up the next quarter of an hour. A second may pass if the leader changes.
+    let passed = statuses.iter().filter(|it| **it == 200).count();
+    assert!(
+        passed <= 2 && statuses.iter().all(|it| matches!(it, 200 | 429 | 500 | 503)),
+        "{statuses:?}"
+    );
+}

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::error::conflict;
+use crate::sql::caller::RateTerms;
 use crate::{
     Caller, Grants, Input, Line, Pin, Record, Request, Role, Schema, Script, Seen, Statements, Step,
 };
@@ -38,9 +39,11 @@ pub struct Forwarded {
     pub(crate) secret: Option<Secret>,
     #[serde(deserialize_with = "if_present")]
     pub(crate) deadline: Option<Micros>,
+    #[serde(deserialize_with = "if_present")]
+    pub(crate) rate: Option<RateTerms>,
 }
 
-/// A token's name and limits. Its own node keeps to its rate.
+/// A token's name, and its limits other than the rate.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Sender(String, Role, Grants);
 
@@ -165,7 +168,15 @@ impl Forwarded {
             Ok::<_, ApiError>((Key { name: Key::name_of(text), statements, made }, secret))
         };
         let (key, secret) = key.map(hashed).transpose()?.unzip();
-        Ok(Self { sender, key, is_mixed, work, secret, deadline: None })
+        Ok(Self {
+            sender,
+            key,
+            is_mixed,
+            work,
+            secret,
+            deadline: None,
+            rate: request.caller().rate_terms(),
+        })
     }
 
     /// It then runs in no bundle whose stamp is later. A leader of 0.6.0 ignores that.

@@ -19,6 +19,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use self::rate::Rate;
+pub(crate) use self::rate::{RateTerms, Rates};
 use self::reach::Reach;
 pub(crate) use self::reach::{first_word, words};
 use crate::Schema;
@@ -305,14 +306,13 @@ impl Caller {
         self.0.iter().flat_map(|it| &it.rate).for_each(|rate| rate.owe(rows, Instant::now()));
     }
 
+    pub(crate) fn rate_terms(&self) -> Option<RateTerms> {
+        Some(self.0.as_ref()?.rate.as_ref()?.terms)
+    }
+
     fn spend(&self, rows: u64) -> Result<(), ApiError> {
         match self.0.as_ref().and_then(|it| it.rate.as_ref()) {
-            Some(rate) if !rate.spend(rows, Instant::now()) => {
-                let (name, most) = (self.name(), rate.per_second);
-                let message =
-                    format!("the token {name} has used up its rows_per_second={most}: slow down");
-                Err(ApiError::new(Code::Overloaded, message))
-            }
+            Some(rate) if !rate.spend(rows, Instant::now()) => Err(rate.terms.refusal(self.name())),
             _ => Ok(()),
         }
     }

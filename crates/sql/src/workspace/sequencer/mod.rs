@@ -27,6 +27,7 @@ use self::outcomes::Outcomes;
 pub use self::outcomes::{Claimed, claimed};
 use super::Workspace;
 use crate::rows::table::Table;
+use crate::sql::caller::Rates;
 use crate::sql::forwarded::{Json, Outcome, Sender};
 use crate::sql::members::without_own_view;
 use crate::sql::runner::Runner;
@@ -79,6 +80,7 @@ pub struct Sequencer {
     pending: VecDeque<Pending>,
     outcomes: Outcomes,
     callers: Vec<(Sender, Caller)>,
+    rates: Rates,
     /// The names of those whose transactions have changed rows in the last bundle.
     writers: BTreeSet<String>,
     /// How far the tables were pruned when a bundle last said so.
@@ -116,6 +118,7 @@ impl Sequencer {
             pending: VecDeque::new(),
             outcomes: Outcomes::default(),
             callers: Vec::new(),
+            rates: Rates::default(),
             writers: BTreeSet::new(),
             pruned: 0,
         }
@@ -267,13 +270,17 @@ impl Sequencer {
         }
         // A node of 0.6.0 forwards some plain writes too.
         let needs_claim = key.is_some() && self.seen().has_format_7();
-        let caller = self.caller(&forwarded.sender);
+        let (caller, rate) = (self.caller(&forwarded.sender), forwarded.rate);
+        if let Some(rate) = rate.filter(|it| self.rates.is_used_up(*it, Instant::now())) {
+            return Ok((refused(rate.refusal(caller.name())), 0));
+        }
         let request = forwarded.into_request(caller.clone(), &schema).map_err(Error::Client);
         let (outcome, row_count) = match request.and_then(|it| self.attempt(&it, needs_claim)) {
             Ok(local) => {
                 *bytes += size_of_changes(&local);
                 let Local { results, rows, row_count, .. } = local;
                 self.pending.back_mut().expect("one is open").effects.extend(rows::decode(&rows)?);
+                rate.into_iter().for_each(|it| self.rates.owe(it, row_count, Instant::now()));
                 let txn = (row_count > 0).then_some(txn);
                 if txn.is_some() && !self.writers.contains(caller.name()) {
                     self.writers.insert(caller.name().into());

@@ -66,7 +66,10 @@ impl World {
         let voters =
             fleet_state.voters().iter().filter(|id| *id != member && fleet_state.has_history(**id));
         let voters: Vec<_> = voters.collect();
-        let spare = voters.len().saturating_sub(majority(fleet_state.voters().len()));
+        // A successor must hear enough of the others to meet every majority, which is half of an even number.
+        let (seats, most) = (fleet_state.voters().len(), majority(fleet_state.voters().len()));
+        let needed = if fleet_state.voters().contains(member) { seats + 1 - most } else { most };
+        let spare = voters.len().saturating_sub(needed);
         let living = self.living();
         // A clone may have answered in its original's name.
         let is_sound =

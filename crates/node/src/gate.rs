@@ -8,9 +8,6 @@ use meshrow_core::engine;
 /// How long a new member's health waits for empty seats among the voters to be filled.
 const SEATING: Duration = Duration::from_secs(5);
 
-/// How long a voter's health waits for it to recover its votes, which it cannot while too many are down.
-const RECOVERY: Duration = Duration::from_secs(3);
-
 /// The state of the node's parts, from which its readiness follows.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Gate {
@@ -92,9 +89,8 @@ impl Gate {
         self.joined_at.is_some_and(|at| at.elapsed() < SEATING)
     }
 
-    /// How much longer health waits for a voter that has just started to recover its votes.
-    pub fn left_for_recovery(&self) -> Option<Duration> {
-        RECOVERY.checked_sub(self.ready_at?.elapsed())
+    pub fn ready_at(&self) -> Option<Instant> {
+        self.ready_at
     }
 
     pub fn set_damage(&mut self, damage: Option<String>) {

@@ -203,6 +203,11 @@ impl Consensus {
         self.voter.recovered()
     }
 
+    /// Whether its vote has counted in any slot of this run.
+    pub fn has_ever_recovered(&self) -> bool {
+        self.voter.has_ever_recovered()
+    }
+
     /// Whether its vote will count in every later slot too.
     pub fn has_all_votes(&self) -> bool {
         self.voter.has_all_votes()

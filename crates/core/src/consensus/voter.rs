@@ -108,6 +108,10 @@ impl Voter {
         self.trust == Trust::All || self.trust == Trust::Slot(self.vote.slot)
     }
 
+    pub fn has_ever_recovered(&self) -> bool {
+        self.trust != Trust::None
+    }
+
     pub fn has_all_votes(&self) -> bool {
         matches!(self.trust, Trust::All)
     }

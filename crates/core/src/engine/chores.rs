@@ -16,6 +16,20 @@ const IDLE_REVIEW: Micros = 2 * SECOND;
 const NO_MAJORITY: Micros = 5 * SECOND;
 
 impl Engine {
+    /// Whether it is a voter on which the fleet could not yet rely, were another to stop. That takes its votes on
+    /// every later decree, and a term that names this run.
+    pub fn is_resuming_seat(&self) -> bool {
+        let (held, origin) = (&self.node.durable, self.node.origin);
+        let is_named =
+            held.term().is_none_or(|it| it.acceptors.iter().any(|it| it.origin == origin));
+        held.voters().contains(&self.node.member) && !(self.consensus.has_all_votes() && is_named)
+    }
+
+    /// Whether enough voters have answered this run for it to resume its seat.
+    pub fn can_resume_seat(&self) -> bool {
+        self.consensus.has_ever_recovered()
+    }
+
     pub(super) fn do_chores(&mut self, now: Micros) {
         if self.node.durable.awaits_formats_of(self.node.origin) {
             self.node.out.act(Action::Author(Control::Understands(FORMAT)));

@@ -142,8 +142,8 @@ impl Closer {
         }
     }
 
-    /// A majority of the named runs shares one with each majority that has accepted a bundle, and
-    /// lets no other form. Another run may have an older disk, so it counts only if every member has
+    /// Half of the named runs share one with each majority that has accepted a bundle, and
+    /// let no other form. Another run may have an older disk, so it counts only if every member has
     /// answered or is gone: then some holder of each such bundle has answered, with its disk whole.
     /// That is not so if most are gone, and the term then waits for their disks or for an operator.
     fn handover(&self, cx: &Context, term: &Term) -> Option<Handover> {
@@ -155,7 +155,7 @@ impl Closer {
         let silent = Vec::from_iter(term.acceptors.iter().filter(|it| !has_answered(it)));
         let may_be_left = 2 * silent.len() <= term.acceptors.len()
             && silent.iter().all(|named| cx.ground.is_gone(named.member));
-        (2 * named > term.acceptors.len() || may_be_left).then_some(())?;
+        (2 * named >= term.acceptors.len() || may_be_left).then_some(())?;
         keeping(&holdings, cx.me, cx.ground)
     }
 

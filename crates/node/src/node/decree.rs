@@ -17,14 +17,22 @@ pub(super) const DECREE_TIME: Duration = Duration::from_secs(10);
 /// Slow disks can give a migration a minute to prepare, and another for its vote.
 const LONGEST_TURN: Duration = Duration::from_secs(120);
 
+/// How long a voter's health waits for it to recover any votes, which it cannot while too many are down.
+const RECOVERY: Duration = Duration::from_secs(3);
+/// How long it waits for the rest, which takes a decree and several more round trips.
+const RESUMING: Duration = Duration::from_secs(10);
+
 type Turn<'a> = tokio::sync::MutexGuard<'a, ()>;
 
 impl Node {
     /// Gives a voter that has just started the time to recover its votes. An operator takes health to
     /// mean that the next may restart, and voters that have yet to recover cannot help each other.
     pub(super) async fn await_votes(&self) {
-        let Some(patience) = self.0.gate.borrow().left_for_recovery() else { return };
-        let is_recovering = |running: &Running| running.engine.is_recovering_votes();
+        let Some(ready_at) = self.0.gate.borrow().ready_at() else { return };
+        let Some(patience) = RESUMING.checked_sub(ready_at.elapsed()) else { return };
+        let is_recovering = move |Running { engine, .. }: &Running| {
+            engine.is_resuming_seat() && (engine.can_resume_seat() || ready_at.elapsed() < RECOVERY)
+        };
         let recovered = async {
             while !self.0.gate.borrow().is_alone()
                 && self.0.engine.inspect(is_recovering).await == Some(true)

@@ -119,6 +119,12 @@ impl World {
         number(&self.disk(host).tables)
     }
 
+    /// Whether a node's health would let an operator go on to the next.
+    pub fn is_healthy(&self, host: Host) -> bool {
+        let run = self.machines[host].run.as_ref();
+        self.answers(host) && run.is_some_and(|it| !it.engine.is_resuming_seat())
+    }
+
     /// Whether it waits for the end of a term, and that needs a disk which is in no machine: for its bundles, or
     /// for its vote on the next term.
     pub(super) fn awaits_a_lost_acceptor(&self, host: Host) -> bool {
@@ -131,7 +137,7 @@ impl World {
         let earlier = runs.iter().flat_map(|it| &self.history.claims.custodies[it]);
         runs.extend(Vec::from_iter(earlier));
         let named = acceptors.iter().filter(|it| runs.contains(&it.origin)).count();
-        let lacks_bundles = 2 * named <= acceptors.len()
+        let lacks_bundles = 2 * named < acceptors.len()
             && (lost.iter().any(|id| !held.has_left(*id)) || 2 * lost.len() > acceptors.len());
         // A voter that has yet to start is no reason, since it is the one that must not wait for good.
         let may_vote = |id: &&MemberId| {

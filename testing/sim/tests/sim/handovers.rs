@@ -489,3 +489,35 @@ fn inflict(world: &mut World, mut host: Host, fault: u8) {
     }
     world.boot(host);
 }
+
+/// The two runs that are left meet every majority of four.
+#[test]
+fn one_of_four_voters_may_boot_while_another_is_down() {
+    play_with(4, &without_trust(), |world| {
+        let (first, others) = in_term(world)?;
+        world.kill(others[0]);
+        lose_leader_after_a_claim(world, first, &others[1..])?;
+        let shown = world.last_claim_on(first);
+        world.start(first)?;
+        assert_eq!(world.last_claim_on(first), shown);
+        claims_resume(world, first)
+    });
+}
+
+#[test]
+fn voters_may_boot_in_turn_beside_a_dead_one_as_soon_as_the_last_is_healthy() -> Outcome {
+    for seed in 0..4 {
+        let world = &mut World::new(seed, without_trust(), &meshrow_geo::regions()[..5]);
+        world.run(10 * SECOND)?;
+        let (first, others) = in_term(world)?;
+        world.kill(others[0]);
+        for &host in [&others[1..], &[first]].concat().iter().cycle().take(12) {
+            world.reboot(host);
+            world.boot(host);
+            world.just_until(|world| world.is_healthy(host))?;
+        }
+        claims_resume(world, first)?;
+        world.must_change_schema(first)?;
+    }
+    Ok(())
+}

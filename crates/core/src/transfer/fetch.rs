@@ -122,6 +122,9 @@ pub struct Fetch {
     referrers: Vec<Candidate>,
     /// Those who could take the source's place, and whether each has its image.
     rivals: Vec<(Candidate, bool)>,
+    /// Those that were admitted and had yet to start when a joiner's image was made. Any may since
+    /// have become a donor, while the first few are still busy with the crowd.
+    fellows: VecDeque<Candidate>,
     judge: Judge,
     /// See [`silence`]. The last that answered is first, and the others take turns.
     witnesses: Vec<Address>,
@@ -172,6 +175,7 @@ impl Fetch {
             tried: BTreeSet::new(),
             referrers: Vec::new(),
             rivals: Vec::new(),
+            fellows: VecDeque::new(),
             judge: Judge::default(),
             witnesses: Vec::new(),
             bystanders: Vec::new(),
@@ -268,6 +272,9 @@ impl Fetch {
                 if let Some(at) = witness.filter(|_| counts && contact.silence.is_quiet(now)) {
                     self.witnesses.swap(0, at);
                     contact.silence.on_witness(now);
+                }
+                if matches!(presence, Presence::Ready(_)) {
+                    self.on_ready(from);
                 }
                 return;
             }
@@ -471,8 +478,8 @@ impl Fetch {
             if let Some(others) = self.witnesses.get_mut(1..).filter(|it| it.len() >= CALLED) {
                 others.rotate_left(CALLED - 1);
             }
-        } else if !silence.is_quiet(now) {
-            self.judge.tick(now, download, &self.rivals, out);
+        } else if !silence.is_quiet(now) && self.judge.tick(now, download, &self.rivals, out) {
+            self.call_fellows(out);
         }
         if now >= repeat_at {
             self.go_on(now, out);

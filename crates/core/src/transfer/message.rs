@@ -251,7 +251,7 @@ pub enum Message {
     /// Only to an [`Ask::joiner`]: the sender has yet to hear of its admission, or is about to have
     /// an image.
     NotYet,
-    /// From a source, each second. It is sent from format 7 on, and the next two only follow it.
+    /// From a source, each second. It is sent from format 7 on, and the next three only follow it.
     Stock(Stock),
     /// Asks for so many fillers, to measure the path. A node that is busy ignores it.
     Sample {
@@ -259,6 +259,8 @@ pub enum Message {
         far: bool,
     },
     Filler(Bytes),
+    /// From a joiner with a slow source, to those that joined with it. Only [`Presence::Ready`] is answered.
+    AreYouReady,
 }
 
 impl Message {

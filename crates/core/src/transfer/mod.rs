@@ -301,6 +301,11 @@ impl Transfer {
             _ if is_for_another => self.pacer.forward(from, message),
             Message::Who => self.on_who(from, None),
             Message::WhoElse(image) => self.on_who(from, Some(image)),
+            Message::AreYouReady => {
+                if let ready @ Presence::Ready(_) = self.presence() {
+                    self.out.push_back(Output::Send(from, Message::Here(ready)));
+                }
+            }
             Message::Ask(ask) => {
                 if let Some(fetch) = self.fetch.as_mut().filter(|_| !ask.far) {
                     fetch.add_helper(from, &mut self.out);

@@ -83,6 +83,8 @@ struct Net {
     inlets: BTreeMap<usize, (u64, Micros)>,
     /// The first so many nodes share a machine, and the same for its link.
     machine: (usize, u64, Micros),
+    /// The same for some connections, each by itself.
+    paced: BTreeMap<(usize, usize), (u64, Micros)>,
     /// How many of the donors an asker knows of.
     known_donors: usize,
 }
@@ -135,6 +137,7 @@ impl Net {
             narrow: BTreeMap::new(),
             inlets: BTreeMap::new(),
             machine: (0, 0, 0),
+            paced: BTreeMap::new(),
             known_donors: donors,
         };
         for node in donors..regions.len() {
@@ -173,7 +176,8 @@ impl Net {
                 *free_at = self.now.max(*free_at) + bytes * SECOND / *rate;
                 delay += *free_at - self.now;
             }
-            if let Some((rate, free_at)) = self.inlets.get_mut(&to).filter(|_| is_bulk) {
+            let links = [self.paced.get_mut(&(from, to)), self.inlets.get_mut(&to)];
+            for (rate, free_at) in links.into_iter().flatten().filter(|_| is_bulk) {
                 *free_at = self.now.max(*free_at) + bytes * SECOND / *rate;
                 delay += *free_at - self.now;
             }

@@ -128,6 +128,31 @@ impl Fetch {
         let at = CALLED.min(self.witnesses.len());
         self.witnesses
             .splice(at..at, self.bystanders.iter().copied().filter(|it| listed.insert(*it)));
+
+        let unstarted = offer.fleet_state.members().filter(|(_, it)| it.started.is_none());
+        let fellows = unstarted.filter(|_| self.joiner.is_some()).map(|(_, it)| {
+            donor(it.member_info.address, it.member_info.region != self.site.region)
+        });
+        self.fellows = fellows.filter(|it| listed.insert(it.address)).collect();
+        rng.shuffle(self.fellows.make_contiguous());
+    }
+
+    pub(super) fn call_fellows(&mut self, out: &mut Outputs) {
+        const FELLOWS: usize = 8;
+        let count = FELLOWS.min(self.fellows.len());
+        let called = self.fellows.iter().take(count);
+        out.extend(called.map(|it| Output::Send(it.address, Message::AreYouReady)));
+        self.fellows.rotate_left(count);
+    }
+
+    /// A fellow that could give an image becomes the next rival, and the first donor.
+    pub(super) fn on_ready(&mut self, peer: Address) {
+        let at = self.fellows.iter().position(|it| it.address == peer);
+        if let Some(fellow) = at.and_then(|at| self.fellows.remove(at)) {
+            let next = self.judge.on_new_donor(self.rivals.len());
+            self.rivals.insert(next, (fellow, false));
+            self.donors.insert(0, peer);
+        }
     }
 
     /// Whether it has turned to a member that no summary has shown to hold what this node lacks.

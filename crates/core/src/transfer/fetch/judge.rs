@@ -76,6 +76,7 @@ pub struct Judge {
     rests_until: Micros,
     /// Rivals take turns.
     next_rival: usize,
+    has_new_donor: bool,
 }
 
 impl Judge {
@@ -130,14 +131,15 @@ impl Judge {
         Some(won.rival)
     }
 
-    /// Each of the `rivals` comes with whether it could go on with this download.
+    /// Each of the `rivals` comes with whether it could go on with this download. Says whether it
+    /// has just found the source slow, and could use a rival.
     pub fn tick(
         &mut self,
         now: Micros,
         download: &Download,
         rivals: &[(Candidate, bool)],
         out: &mut Outputs,
-    ) {
+    ) -> bool {
         if let Some(lost) = self.trial.take_if(|trial| now >= trial.until) {
             self.stays += 1;
             // A rival that is dead or busy has cost nothing.
@@ -156,7 +158,7 @@ impl Judge {
         let span = now.saturating_sub(self.window.began);
         let window = LONGEST_WINDOW.min(WINDOW + (now - download.began) / WINDOW_SHARE);
         if self.trial.is_some() || span < window {
-            return;
+            return false;
         }
         // One more chunk may have all but come.
         let chunk = download.bytes.checked_div(download.have).unwrap_or(CHUNK_BYTES as u64).max(1);
@@ -166,24 +168,27 @@ impl Judge {
         if rate * MARGIN < self.stayed_at_rate || rate > self.stayed_at_rate * MARGIN {
             (self.stays, self.stayed_at_rate, self.rest, self.rests_until) = Default::default();
         }
-        let Some(stock) = self.stock else { return };
+        let Some(stock) = self.stock else { return false };
         let chunks = if download.total_bytes == u64::MAX { stock.chunks } else { download.chunks };
         let left = chunks.saturating_sub(download.have).saturating_mul(chunk);
         let left = left.saturating_mul(SECOND) / rate;
-        if left < LONG || now < self.rests_until || stock.turns.is_some_and(|it| it <= self.stays) {
-            return;
+        let is_wanted = left >= LONG && stock.turns.is_none_or(|it| it > self.stays);
+        if !is_wanted || now < self.rests_until {
+            return is_wanted;
         }
         self.stayed_at_rate = rate;
         self.next_rival += 1;
         let Some(&(rival, resumes)) = rivals.get((self.next_rival - 1) % rivals.len().max(1))
         else {
-            return self.stay(now);
+            self.stay(now);
+            return true;
         };
         // A new start must halve the time that is left.
         let again = chunks.saturating_mul(chunk).saturating_mul(SECOND) / (left / 2 - NEW_START);
         let bar = (rate * MARGIN).max(if resumes { 0 } else { again });
         if is_own_fault || bar > MOST_SAMPLED {
-            return self.stay(now);
+            self.stay(now);
+            return false;
         }
         let goal = MOST_SAMPLED.min(bar * TRIAL / SECOND).div_ceil(FILLER_BYTES as u64);
         self.is_unpaid = false;
@@ -191,6 +196,17 @@ impl Judge {
         self.trial
             .insert(Trial { rival, until: now + TRIAL, lasts, goal, asked: 0, got: 0 })
             .ask(out);
+        true
+    }
+
+    /// Gives the place among so many rivals for a new donor, which is tried next. The first such ends
+    /// the rest, since all earlier rivals may have been behind one full link.
+    pub fn on_new_donor(&mut self, count: usize) -> usize {
+        if !std::mem::replace(&mut self.has_new_donor, true) {
+            (self.rest, self.rests_until) = (0, 0);
+        }
+        self.next_rival %= count.max(1);
+        self.next_rival
     }
 
     fn stay(&mut self, now: Micros) {

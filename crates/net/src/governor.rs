@@ -246,7 +246,12 @@ impl Governor {
                 self.pace.ease(carried, now);
             }
         }
-        if let Some(carried) = self.carried.filter(|_| own > TARGET && now >= self.may_cut_at) {
+        // A trickle has nothing to give up, and a limit taken from it would hold back what follows.
+        let may_cut = |carried: &f64| *carried > FLOOR || self.pace.rate().is_some();
+        if let Some(carried) = self.carried.filter(may_cut)
+            && own > TARGET
+            && now >= self.may_cut_at
+        {
             self.pace.cut(carried, (1.0 - own.div_duration_f64(length)).clamp(0.5, 0.9), now);
             self.may_cut_at = now + length;
             let rate = self.pace.rate().unwrap_or(carried);
@@ -357,6 +362,21 @@ mod tests {
         // The first to begin do not know of the rest.
         let most = MOST_SOUNDING * began.elapsed().div_duration_f64(TICK) + 1000.0;
         assert!(turns.get() as f64 <= most, "{} of {most}", turns.get());
+    }
+
+    #[test]
+    fn a_connection_that_has_carried_only_a_trickle_gets_no_limit_from_it() {
+        let limit = |bytes_a_tick: u32| {
+            let (start, round_trip) = (Instant::now(), 100 * MILLI);
+            let mut governor = Governor::new(start);
+            for tick in 0..30 {
+                let sounding = Sounding { queue: 4 * TARGET, wander: Duration::ZERO, round_trip };
+                governor.on_sounding(sounding, (tick * bytes_a_tick).into(), start + tick * TICK);
+            }
+            governor.pace.rate()
+        };
+        assert_eq!(limit(10), None);
+        assert!(limit(10_000).is_some());
     }
 
     const FLOW: (Duration, u32) = (Duration::from_millis(150), 0);

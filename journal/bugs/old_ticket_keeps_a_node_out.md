@@ -6,6 +6,8 @@
 
 **Cause.** An empty node has no fleet yet, so `allow_list` takes any ticket for its fleet's. It then distrusts every peer that does not know that ticket.
 
-**This is open.** The node cannot simply trust a peer that names another fleet, since an evicted machine has the secret and could do that too. Its message should name the old ticket.
+**Fix.** Health now names the ticket's fleet, and says to remove the ticket if that fleet has been replaced by a restored one.
 
-**Test.** `known_issue_that_an_old_fleets_ticket_keeps_a_node_out_of_the_fleet_restored_from_it`.
+The node cannot join by itself. The restored fleet proves only that it has the secret, and an evicted machine can prove that too, under any fleet's name. Keeping newcomers from such a machine is what the ticket is for.
+
+**Test.** `a_node_that_an_old_fleets_ticket_keeps_out_of_the_restored_fleet_says_to_remove_it`.

@@ -141,7 +141,7 @@ fn a_ticket_admits_nodes_until_the_next_eviction_and_no_member_keeps_it() {
 }
 
 #[test]
-fn known_issue_that_an_old_fleets_ticket_keeps_a_node_out_of_the_fleet_restored_from_it() {
+fn a_node_that_an_old_fleets_ticket_keeps_out_of_the_restored_fleet_says_to_remove_it() {
     let fleet = TestFleet::up(3, 1);
     member(&fleet.n(0), &["evict", "n2"]);
     let (ticket, backup) = (member(&fleet.n(0), &["ticket"]), fleet.dir().join("monday.db"));
@@ -156,7 +156,7 @@ fn known_issue_that_an_old_fleets_ticket_keeps_a_node_out_of_the_fleet_restored_
     run(&["restore", "--new-fleet", "--name=n0", "--dir", dir.to_str().unwrap(), &secret]);
     fleet.start("n0").unwrap();
 
-    await_refusal(&outsider(&fleet, "new", &["--ticket", &ticket]).http, "no valid ticket");
+    await_refusal(&outsider(&fleet, "new", &["--ticket", &ticket]).http, "remove it if");
     fleet.n(0).post("/v1/tickets", "").refused(409, "conflict", "evicted nobody");
     outsider(&fleet, "new", &[]).http.await_health();
 }

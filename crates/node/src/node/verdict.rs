@@ -103,6 +103,14 @@ impl Node {
                 .or_else(|| self.estranged_warning())
             {
                 *reason = format!("{reason} ({refusal})");
+                // The node cannot tell a restored fleet from an evicted machine that poses as one.
+                let held = self.0.ticket.lock().as_ref().map(|ticket| ticket.fleet);
+                if let Some(fleet) = held.filter(|_| refusal.contains("ticket")) {
+                    *reason = format!(
+                        "{reason}; this node has a ticket of fleet {fleet}: remove it if that fleet \
+                         has been replaced by one restored from a backup"
+                    );
+                }
             }
             let disk = self.0.disk.stats();
             let details = disk.catch_up.iter().map(ToString::to_string).chain(disk.snapshot_error);

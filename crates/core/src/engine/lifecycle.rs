@@ -46,7 +46,16 @@ impl Engine {
             let is_settled = self.node.is_ready()
                 && !self.node.is_in_doubt(steady)
                 && !self.lacks_members(steady);
-            let period = if is_settled { usual } else { ASK };
+            // Summaries are of no use until the snapshot ends, and are then asked for at once.
+            let can_wait = self.anti_entropy.is_snapshot_running()
+                && self.startup.may_be_in_crowd(&self.node, steady);
+            let period = if is_settled {
+                usual
+            } else if can_wait {
+                IDLE_EXCHANGE
+            } else {
+                ASK
+            };
             self.timers.exchange_at = steady + period / 2 + self.node.rng.u64(..period);
             if self.startup.gate.is_some() && !self.node.durable.has_started(self.node.member)
                 || self.startup.is_moving(&self.node)

@@ -259,7 +259,9 @@ impl Members {
         if news {
             self.hurry();
         }
-        if !agrees && self.chosen.contains(&from) {
+        // A node without a roster keeps only its own count, and so never agrees.
+        let is_needless = !self.has_roster && now >= self.started + MEMORY && self.rng.u8(..8) > 0;
+        if !agrees && !is_needless && self.chosen.contains(&from) {
             let since = agreed.filter(|at| now < at + AGREEMENT);
             let counts = self.rumours.beyond(&[], since.unwrap_or(0));
             // The message takes a while, and the peer counts back from its arrival.

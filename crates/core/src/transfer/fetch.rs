@@ -274,7 +274,7 @@ impl Fetch {
                     contact.silence.on_witness(now);
                 }
                 if matches!(presence, Presence::Ready(_)) {
-                    self.on_ready(from);
+                    self.on_ready(now, from);
                 }
                 return;
             }

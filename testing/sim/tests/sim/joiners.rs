@@ -1,6 +1,7 @@
 //! A node that joins replays no row that was written before it came, since that may be deleted.
 
 use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_core::wire::{Envelope, Message};
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Delete, Upsert};
 use meshrow_sim::world::{Settings, World};
@@ -81,5 +82,30 @@ fn a_joiner_that_restarts_after_a_partial_replay_still_takes_a_snapshot() -> Out
     first_meet_a_member_with_no_rows(|world, joiner| {
         world.kill(joiner);
         world.boot(joiner);
+    })
+}
+
+/// Hundreds may do so at once, and their seeds' link must also carry the snapshots.
+#[test]
+fn a_joiner_that_waits_long_for_its_snapshot_sends_its_seeds_few_frames() -> Outcome {
+    (0..SEEDS).try_for_each(|seed| {
+        let settings = Settings { seeds: 3, ..Settings::default() };
+        let world = &mut World::new(seed, settings, vec![&meshrow_geo::regions()[0]; 3]);
+        world.until("answering", |world| world.hosts().all(|host| world.answers(host)))?;
+        write_and_delete(world)?;
+        let joiner = world.add_machine(&meshrow_geo::regions()[1]);
+        world.settings.transfer = 10_000 * SECOND;
+        world.boot(joiner);
+        world.run(10 * SECOND)?;
+        world.tap = Some(Vec::new());
+        world.run(20 * SECOND)?;
+        let is_counted = |(host, frame): &(Host, bytes::Bytes)| {
+            *host == joiner
+                && !matches!(Envelope::decode(frame).unwrap().message, Message::Host(..))
+        };
+        let sent = world.tap.take().into_iter().flatten().filter(is_counted).count();
+        eprintln!("SENT {sent} {}", world.answers(joiner));
+        assert!(sent < 20 * 10, "seed {seed}: {sent} frames in 20 s");
+        Ok(())
     })
 }

@@ -13,6 +13,8 @@ use crate::wire::{Message, Purpose, Rival};
 
 /// How long a request to be admitted or started is given before it is repeated.
 const RETRY: Micros = SECOND;
+/// An empty node that has waited this long may be one of hundreds that have the same few seeds.
+const LONG_WAIT: Micros = 5 * SECOND;
 
 impl Startup {
     pub fn candidate(&self, node: &Node) -> Candidate {
@@ -27,6 +29,11 @@ impl Startup {
 
     pub fn may_join(&self) -> bool {
         self.join_at != Micros::MAX
+    }
+
+    /// Whether it is still empty after a long wait, and so should ask little of its peers.
+    pub fn may_be_in_crowd(&self, node: &Node, now: Micros) -> bool {
+        node.durable.is_empty() && self.gate.as_ref().is_some_and(|it| now >= it.since + LONG_WAIT)
     }
 
     pub fn give_up_joining(&mut self) -> bool {
@@ -297,7 +304,9 @@ impl Starter<'_> {
     fn ask_to_join(&mut self, now: Micros, sponsors: &[Address]) {
         if self.startup.join_at <= now && !sponsors.is_empty() {
             self.startup.join_at = now + RETRY;
-            for sponsor in sponsors {
+            let is_sparing = self.startup.may_be_in_crowd(self.node, now);
+            let one = is_sparing.then(|| self.node.rng.usize(..sponsors.len()));
+            for sponsor in one.map_or(sponsors, |at| &sponsors[at..=at]) {
                 self.node.out.send(*sponsor, Message::Join(self.startup.candidate(self.node)));
             }
         }

@@ -146,10 +146,10 @@ impl Fetch {
     }
 
     /// A fellow that could give an image becomes the next rival, and the first donor.
-    pub(super) fn on_ready(&mut self, peer: Address) {
+    pub(super) fn on_ready(&mut self, now: Micros, peer: Address) {
         let at = self.fellows.iter().position(|it| it.address == peer);
         if let Some(fellow) = at.and_then(|at| self.fellows.remove(at)) {
-            let next = self.judge.on_new_donor(self.rivals.len());
+            let next = self.judge.on_new_donor(now, self.rivals.len());
             self.rivals.insert(next, (fellow, false));
             self.donors.insert(0, peer);
         }

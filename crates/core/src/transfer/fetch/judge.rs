@@ -27,6 +27,8 @@ const MOST_SAMPLED: u64 = 32 << 20;
 /// A sample takes the link from the source if the link is thin, so the rest after each lost trial
 /// is `MARGIN` times the last.
 const FIRST_REST: Micros = 3 * SECOND;
+/// How many rests new donors may cut short.
+const RESTS_ENDED: u32 = 8;
 
 struct Trial {
     rival: Candidate,
@@ -76,7 +78,7 @@ pub struct Judge {
     rests_until: Micros,
     /// Rivals take turns.
     next_rival: usize,
-    has_new_donor: bool,
+    rests_ended: u32,
 }
 
 impl Judge {
@@ -199,11 +201,11 @@ impl Judge {
         true
     }
 
-    /// Gives the place among so many rivals for a new donor, which is tried next. The first such ends
-    /// the rest, since all earlier rivals may have been behind one full link.
-    pub fn on_new_donor(&mut self, count: usize) -> usize {
-        if !std::mem::replace(&mut self.has_new_donor, true) {
-            (self.rest, self.rests_until) = (0, 0);
+    /// Gives the place among so many rivals for a new donor, which is tried next. It may end a rest,
+    /// since all earlier rivals may have been behind one full link.
+    pub fn on_new_donor(&mut self, now: Micros, count: usize) -> usize {
+        if now < self.rests_until && self.rests_ended < RESTS_ENDED {
+            (self.rests_until, self.rests_ended) = (now, self.rests_ended + 1);
         }
         self.next_rival %= count.max(1);
         self.next_rival

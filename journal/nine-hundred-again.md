@@ -77,7 +77,7 @@ So 12 s went on the slowest voter, and 3 s on recovering its votes and ending th
 
 ## Forming the fleet
 
-After 300 s, only the five joiners on the seeds' own machine were ready. About fifty chains of nodes fetched from that machine at once, and shared the 20 MB a second that it could send. Each seed had made four or five snapshots. We killed the nodes that were furthest behind and started them again, twice, and all were ready after about twelve minutes. [One cause is since fixed](bugs/crowd_adds_load_to_slow_donors.md). But the link was jammed within 5 s, before that cause could act, and this is not explained.
+After 300 s, only the five joiners on the seeds' own machine were ready. About fifty chains of nodes fetched from that machine at once, and shared the 20 MB a second that it could send. Each seed had made four or five snapshots. We killed the nodes that were furthest behind and started them again, twice, and all were ready after about twelve minutes. [One cause is since fixed](bugs/crowd_adds_load_to_slow_donors.md). But the link was jammed within 5 s, before that cause could act, by [the transport's own measuring](crowds.md).
 
 ## What stands in the way
 

@@ -28,4 +28,4 @@ Each made the clients slower, and so confirmed the guess.
 
 A first model, in which all asked at once, showed the growth only at 1 MB a second. Its link is fair, so no chain stalled and nobody asked late.
 
-**What this does not explain.** The link was already jammed in the first 5 s, before any of those rules can act. Most of the first chains gained under 1% in that time, and the seeds' dials timed out by the hundred. Each seed sent about 12,000 small datagrams a second, which is what 240 busy far bulk connections would send to measure their queues. The logs do not say what those carried. Joiners pull nothing during a snapshot, so we suspect samples and, at first, the repeats that go to peers who seem to be heard one way. The run has not been repeated with this fix.
+**That was not the first cause.** The link was already jammed in the first 5 s, before any of those rules can act. [The transport's own measuring did that](measuring_jams_a_full_link.md).

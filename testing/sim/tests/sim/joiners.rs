@@ -1,6 +1,7 @@
 //! A node that joins replays no row that was written before it came, since that may be deleted.
 
 use meshrow_core::ids::{MILLI, SECOND};
+use meshrow_core::overlay;
 use meshrow_core::wire::{Envelope, Message};
 use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::{Delete, Upsert};
@@ -87,7 +88,7 @@ fn a_joiner_that_restarts_after_a_partial_replay_still_takes_a_snapshot() -> Out
 
 /// Hundreds may do so at once, and their seeds' link must also carry the snapshots.
 #[test]
-fn a_joiner_that_waits_long_for_its_snapshot_sends_its_seeds_few_frames() -> Outcome {
+fn a_joiner_that_waits_long_for_its_snapshot_asks_its_seeds_little() -> Outcome {
     (0..SEEDS).try_for_each(|seed| {
         let settings = Settings { seeds: 3, ..Settings::default() };
         let world = &mut World::new(seed, settings, vec![&meshrow_geo::regions()[0]; 3]);
@@ -99,13 +100,17 @@ fn a_joiner_that_waits_long_for_its_snapshot_sends_its_seeds_few_frames() -> Out
         world.run(10 * SECOND)?;
         world.tap = Some(Vec::new());
         world.run(20 * SECOND)?;
-        let is_counted = |(host, frame): &(Host, bytes::Bytes)| {
-            *host == joiner
-                && !matches!(Envelope::decode(frame).unwrap().message, Message::Host(..))
-        };
-        let sent = world.tap.take().into_iter().flatten().filter(is_counted).count();
-        eprintln!("SENT {sent} {}", world.answers(joiner));
-        assert!(sent < 20 * 10, "seed {seed}: {sent} frames in 20 s");
+        let mut sent = [0; 3];
+        for (_, frame) in world.tap.take().into_iter().flatten().filter(|it| it.0 == joiner) {
+            match Envelope::decode(&frame).unwrap().message {
+                Message::VersionVector { ask: Some(_), .. } => sent[0] += 1,
+                Message::Join(_) => sent[1] += 1,
+                Message::Overlay(overlay::Message::Rumours { answer: true, .. }) => sent[2] += 1,
+                _ => {}
+            }
+        }
+        assert!(!world.answers(joiner), "seed {seed}: the snapshot was too quick");
+        assert!(sent.iter().all(|it| *it < 40), "seed {seed}: {sent:?} in 20 s");
         Ok(())
     })
 }

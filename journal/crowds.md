@@ -46,7 +46,16 @@ In virtual time, thirty regions of fifteen joiners had three donors that crawled
 
 ## Results
 
-RESULTS
+These runs had two of the joiners beside the seeds, as the real one had five, and ended after 110 s. Other work kept the machine's load at 80 to 330 on 32 cores, so the times are rough. Only 0.6.0 was a release build.
+
+| | Of 200, ready by the end | Seconds until half; 90% | Packets dropped, thousands | Datagrams from that machine, thousands |
+|---|---|---|---|---|
+| 0.6.0 | 2, 2, 2 | Never | 1,314, 1,282, 386 | 624, 618, 338 |
+| Before these changes, once | 13 | Never | 180 | 271 |
+| All but the joiners' questions, and with only one rest cut short | 92, 187, 58 | 82; 109 in the best | 38, 45, 33 | 240, 247, 177 |
+| **Now** | 184, 198, 200 | 90; 110, then 92; 103, then 57; 82 | 11, 9, 31 | 178, 194, 201 |
+
+The runs of 0.6.0 came between the others. The link needs only a few seconds for one copy, so this is still far from the limit.
 
 ## What it costs
 

@@ -5,6 +5,7 @@
 
 use std::ffi::OsString;
 use std::os::fd::{FromRawFd, OwnedFd};
+use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode};
 use std::time::Duration;
 
@@ -156,7 +157,12 @@ impl Guard {
             return Ok(Report::Killed);
         }
         ensure!(descendants::are_visible(), "/proc is another PID namespace's: mount this one's");
-        let command = Command::new(&words[0]).args(&words[1..]).spawn();
+        let mut command = Command::new(&words[0]);
+        if extent == Extent::Everything {
+            // A job that signals its own group must not hit the guard.
+            command.process_group(0);
+        }
+        let command = command.args(&words[1..]).spawn();
         let command = Pid::from_child(&command.with_context(|| cannot_run(&words[0]))?);
         // The command has inherited the mask as it was.
         unblock_child_signal();
@@ -275,7 +281,7 @@ fn signal_each(signal: Signal) {
 }
 
 /// Unlike [`signal_each`], it misses no process that is forked meanwhile. In a session of the guard's
-/// own, these groups hold no other process than itself. One that has another guard holds that one's
+/// own, these groups hold no stranger. One that has another guard holds that one's
 /// command too, and so cannot be signalled as a whole.
 fn signal_groups(signal: Signal) {
     let guards = descendants::all_but(&[]).into_iter().filter(|it| it.is_guard);

@@ -251,6 +251,15 @@ fn assert_signal_goes_through(fleet: &TestFleet, subcommand: &str) {
     assert_eq!(signals, "");
 }
 
+#[test]
+fn a_job_that_signals_its_own_group_gives_its_own_status() {
+    let fleet = node();
+    let desk = Desk::at(&fleet.n(0));
+    for (script, status) in [("kill -s KILL 0", 137), ("trap '' ALRM; kill -s ALRM 0; exit 7", 7)] {
+        assert_eq!(hold(&desk, "job", "3600", script, false).0.status(), status, "{script}");
+    }
+}
+
 /// Like `timeout`, this wrapper catches the signal and leads a group.
 #[test]
 fn a_job_gets_a_signal_that_its_wrapper_keeps_to_itself() {

@@ -331,17 +331,28 @@ fn nodes_that_get_no_word_from_the_voters_judge_for_themselves() -> Outcome {
 }
 
 #[test]
-fn known_issue_a_death_shows_late_if_the_fleet_shrinks_to_thirteen_meanwhile() -> Outcome {
-    let mut times = Vec::new();
-    for wait in (8..14).map(|it| it * 500 * MILLI) {
+fn a_death_shows_in_time_whenever_the_fleet_shrinks_to_thirteen() -> Outcome {
+    // The leave comes up to 6.5 s after the death, or up to 12 s before it.
+    for tenths in [65, 55, 50, 40, 20, -10, -20, -40, -60, -80, -100, -120_i64] {
         let world = &mut crowd(meshrow_seeds::seed(0), 2, 7)?;
-        let others = by_seat(world).1;
+        let (others, gap) = (by_seat(world).1, tenths.unsigned_abs() * STEP);
         let (victim, leaver) = (others[0], others[1]);
-        world.isolate(&[victim]);
-        world.run(wait)?;
-        world.leave(leaver);
-        times.push(wait + time_until(world, &all_but(world, &[victim, leaver]), &[victim], false)?);
+        if tenths < 0 {
+            world.leave(leaver);
+            world.run(gap)?;
+        }
+        let (died, _) = (world.now(), world.isolate(&[victim]));
+        if tenths > 0 {
+            world.run(gap)?;
+            world.leave(leaver);
+        }
+        let readers = all_but(world, &[victim, leaver]);
+        time_until(world, &readers, &[victim], false)?;
+        assert!(world.now() - died <= PROMISED, "{tenths}: {} µs", world.now() - died);
+        for _ in 0..15 * SECOND / STEP {
+            assert_stay_alive(world, &readers, &readers, STEP)?;
+            assert_eq!(dissent(world, &readers, &[victim], false), None, "{tenths}");
+        }
     }
-    assert!(times.iter().any(|it| *it > PROMISED), "{times:?}");
     Ok(())
 }

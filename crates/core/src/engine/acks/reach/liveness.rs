@@ -50,6 +50,10 @@ const LAST_CHANCE: Micros = 1900 * MILLI;
 /// How long a node waits for the voters' word, before it inquires for itself. One that is being called
 /// waits twice as long, since voters that have just started may be holding their first inquiry.
 const WORD_TIME: Micros = 5 * SECOND;
+/// How long the roll goes on once the fleet has become small, for the deaths that it had begun to show.
+const LAST_ROLLS: Micros = 12 * SECOND;
+/// By then a node pings all of them, so its own inquiries begin as soon as in any small fleet.
+const ALL_PINGED: Micros = 4 * SECOND;
 /// How long after its inquiry began a voter expects the others to agree.
 const AGREEMENT: Micros = 8 * SECOND;
 /// How long after a start or a cut a node may still lack the fleet's rumours.
@@ -64,6 +68,8 @@ pub struct Liveness {
     basis: Basis,
     /// When it last had the voters' word, or a roll of its own.
     word_at: Option<Micros>,
+    /// The same while the fleet was large, unless that was long ago.
+    large_at: Option<Micros>,
     /// Those that it took to be serving at the last round.
     running: BTreeSet<MemberId>,
     suspects: BTreeMap<MemberId, Suspect>,
@@ -237,7 +243,8 @@ impl Liveness {
 
     /// Since when it has been in touch with voters that call the roll.
     fn in_touch_with_roll(&self, node: &Node) -> Option<Micros> {
-        self.in_touch.filter(|_| node.durable.has_format_7() && !node.overlay.is_small())
+        let has_roll = !node.overlay.is_small() || self.large_at.is_some();
+        self.in_touch.filter(|_| node.durable.has_format_7() && has_roll)
     }
 
     fn calls_roll(&self, node: &Node) -> bool {
@@ -245,6 +252,7 @@ impl Liveness {
     }
 
     fn choose_basis(&mut self, node: &mut Node, now: Micros) {
+        self.large_at.take_if(|at| now >= *at + LAST_ROLLS);
         let since = self.in_touch_with_roll(node);
         let word = since.and_then(|_| self.roll.word(now));
         let address = |id: &MemberId| Some(node.durable.member(*id)?.member_info.address);
@@ -253,6 +261,7 @@ impl Liveness {
         let attendance = self.calls_roll(node).then(|| self.roll.attendance(node, now)).flatten();
         if word.is_some() || attendance.is_some() {
             self.word_at = Some(now);
+            self.large_at = if node.overlay.is_small() { self.large_at } else { Some(now) };
         }
         let patience = if self.roll.is_called(now) { 2 * WORD_TIME } else { WORD_TIME };
         let is_awaited = since.is_some_and(|it| now < it.max(self.word_at.unwrap_or(0)) + patience);
@@ -283,11 +292,16 @@ impl Liveness {
         // The first words after a start or a cut may have been long on their way.
         let (Basis::Word(Some(dead)), true) = (&self.basis, self.has_rumours) else { return };
         let waiting = node.members_that_are(Conduct::Waiting);
+        let is_roll_ending =
+            node.overlay.is_small() && self.large_at.is_none_or(|at| now >= at + ALL_PINGED);
         let only_reached_here = regions_that_voters_miss(node, &self.running, dead);
         for (id, suspect) in self.suspects.iter_mut().filter(|it| !waiting.contains(it.0)) {
             let Some(member) = node.durable.member(*id).map(|it| &it.member_info) else { continue };
             if !dead.contains(id) {
-                *suspect = Suspect { is_alive: Some(true), step: Step::Unnamed };
+                // A new suspect does not wait for a word that may never come.
+                if !is_roll_ending || matches!(suspect.step, Step::Pinged(_)) {
+                    *suspect = Suspect { is_alive: Some(true), step: Step::Unnamed };
+                }
                 continue;
             }
             let since = match suspect.step {
@@ -311,7 +325,7 @@ impl Liveness {
         self.suspects.retain(|_, it| it.is_alive == Some(false));
         self.suspects.values_mut().for_each(|it| it.step = Step::Due(now));
         self.inquiries.clear();
-        self.basis = Basis::Rumours;
+        (self.basis, self.large_at) = (Basis::Rumours, None);
         (self.has_rumours, self.has_judged_all) = (false, false);
     }
 

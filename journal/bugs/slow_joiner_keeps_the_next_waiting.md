@@ -11,3 +11,5 @@
 Each image keeps the pages that have changed since it was made, so a donor sets four aside at most. A lone donor with five slow joiners, each on its own image, still keeps a sixth waiting.
 
 **Test.** `slow_joiners_keep_no_other_from_a_lone_donor`. `known_issue_five_slow_joiners_with_an_image_each_keep_a_sixth_from_a_lone_donor` shows what is left.
+
+**Also open.** Another such test started four slow joiners together. Two of them fetched one image from a lone founder, and a quick fifth then waited until they had finished. A donor [takes two slow clients for a sign that its own link is thin](crowd_adds_load_to_slow_donors.md), and sets no image aside. 0.6.0 waits too. We have tried no fix. A sample to the waiting node would tell the two cases apart. `known_issue_slow_joiners_that_share_an_image_keep_a_quick_one_from_a_lone_donor` shows it.

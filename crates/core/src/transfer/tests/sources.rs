@@ -230,6 +230,14 @@ fn known_issue_five_slow_joiners_with_an_image_each_keep_a_sixth_from_a_lone_don
 }
 
 #[test]
+fn known_issue_slow_joiners_that_share_an_image_keep_a_quick_one_from_a_lone_donor() {
+    let mut net = Net::new(&[0, 1, 2, 3, 4, 0], 1, 0, 1).with_joiners(&[0, 0, 0, 0, 20]);
+    net.inlets.extend((1..=4).map(|node| (node, (THIN, 0))));
+    net.run_until(120 * SECOND);
+    assert_eq!((net.made, net.nodes[5].stored), (1, 0));
+}
+
+#[test]
 fn a_neighbour_with_a_thin_link_holds_back_no_other() {
     for (donors, slow) in [(3, [0].as_slice()), (1, &[0]), (3, &[2]), (3, &[0, 2]), (3, &[0, 1])] {
         let regions = [vec![0; donors], vec![1; 5]].concat();

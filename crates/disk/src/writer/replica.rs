@@ -14,6 +14,7 @@ use crate::Error;
 use crate::client::replies;
 use crate::directory::fleet_state_tail::FleetStateTail;
 use crate::directory::saved_fleet_state::SavedFleetState;
+use crate::integrity::audit::displaced;
 use crate::large::Ready;
 use crate::large::peer::Prepared;
 
@@ -276,8 +277,10 @@ impl Replica {
         Ok(conn)
     }
 
-    /// Ties a staged file, which holds exactly `fleet_state`, to this log as it is now.
+    /// Ties a staged file, which holds exactly `fleet_state`, to this log as it is now. It first keeps
+    /// any disputed rows that the file lacks.
     pub fn prepare(&self, staged: &mut Database, fleet_state: &FleetState) -> Result<(), Error> {
+        displaced::keep_disputed((&self.db, &self.fleet_state), staged)?;
         staged.begin()?;
         Bookmarks::write(staged, &self.log, fleet_state)?;
         Ok(staged.commit()?)

@@ -19,7 +19,7 @@
 mod census;
 pub(crate) mod choice;
 pub(crate) mod compare;
-mod displaced;
+pub(crate) mod displaced;
 pub mod disputes;
 pub(crate) mod message;
 mod peers;

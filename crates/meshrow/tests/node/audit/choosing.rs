@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use serde_json::json;
 
 use super::{ALL, MANY, WRONG, await_refusals, choose, damage, filled, start};
-use crate::catch_up::counter;
+use crate::catch_up::{counter, leave_only_a_snapshot, write_much};
 use crate::harness::{BINARY, Http, StopOnDrop, TestFleet, eventually, numbers};
 use crate::history::{cursor_of, feed_lines};
 
@@ -234,4 +234,50 @@ fn rows_that_change_faster_than_they_can_be_compared_are_found_and_replaced() {
         fleet.n(1).rows(ALL),
         json!(["x", "y", "z"].map(|id| json!([id, 1, "right", a, b])))
     );
+}
+
+/// Only `n2` has the last four rows right, and it is down.
+fn with_right_rows_on_the_last() -> TestFleet {
+    let fleet = filled(3, 4);
+    fleet.n(0).migrate("ALTER TABLE items ADD n DEFAULT 0").ok();
+    fleet.converge();
+    let right =
+        "UPDATE items SET value = 'right' WHERE id > 1; INSERT INTO items VALUES (5, 'right', 0)";
+    damage(&fleet, &[2], right);
+    await_refusals(&fleet, &[2]);
+    fleet.kill("n2").unwrap();
+    fleet
+}
+
+fn displaced_on_the_last(fleet: &TestFleet) -> Option<String> {
+    let files = std::fs::read_dir(fleet.node("n2").unwrap().dir).unwrap();
+    files.map(|it| it.unwrap().path().display().to_string()).find(|it| it.contains("/displaced-"))
+}
+
+#[test]
+fn a_retired_node_keeps_the_rows_of_a_table_that_it_refused() {
+    let fleet = with_right_rows_on_the_last();
+    let node = fleet.n(0);
+    eventually("it is retired", || node.post("/v1/members/n2/retire", "").status == 200);
+    fleet.start("n2").unwrap();
+    eventually("it has joined again", || fleet.n(2).get("/v1/health").status == 200);
+    let file = displaced_on_the_last(&fleet).expect("its rows are gone");
+    assert!(run(&node, &["import", &file, "--replace"]).status.success());
+    assert_eq!(node.rows("SELECT count(*), sum(value = 'right') FROM items"), json!([[5, 4]]));
+}
+
+#[test]
+fn a_node_that_catches_up_by_a_snapshot_keeps_the_rows_of_a_table_that_it_refuses() {
+    let fleet = with_right_rows_on_the_last();
+    let node = fleet.n(0);
+    node.write("UPDATE items SET n = 1 WHERE id = 2").ok();
+    node.write("DELETE FROM items WHERE id = 3").ok();
+    write_much(&node, 100, 75);
+    leave_only_a_snapshot(&fleet);
+    start(&fleet, 2);
+    eventually("it has a snapshot", || counter(&fleet.n(2), "snapshots_installed") > 0);
+    let file = displaced_on_the_last(&fleet).expect("its rows are gone");
+    assert!(run(&node, &["import", &file, "--replace"]).status.success());
+    let right = json!([[1, 99, 0], [2, "right", 1], [4, "right", 0], [5, "right", 0]]);
+    assert_eq!(node.rows("SELECT * FROM items WHERE id < 100"), right);
 }

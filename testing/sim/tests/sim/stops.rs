@@ -8,6 +8,7 @@ use meshrow_sim::network::Host;
 use meshrow_sim::world::Statement::Upsert;
 use meshrow_sim::world::{Mode, Restore, Settings, World};
 
+use crate::claims::{leader, time_claim};
 use crate::stage::{Outcome, Stage, play, play_with};
 
 /// Stops nodes that have no clients, and gives those that can be spared.
@@ -406,4 +407,28 @@ fn a_seal_that_closes_an_origin_during_a_stop_takes_no_proof_away() {
         assert_eq!(world.stop(&Vec::from_iter(hosts), |_, _| {})?.len(), 4);
         Ok(())
     });
+}
+
+/// The leader is lost just after it has acknowledged a claim, which one of the two others has saved.
+#[test]
+fn a_voter_is_not_spared_while_it_may_have_the_only_copy_of_a_saved_claim() -> Outcome {
+    for can_close in [true, false] {
+        let mut world = World::new(0, Settings::default(), vec![&meshrow_geo::regions()[0]; 3]);
+        world.until("seated", |world| world.disk(0).fleet_state.voters().len() == 3)?;
+        time_claim(&mut world, 0)?;
+        world.run(2 * SECOND)?;
+        let first = leader(&world, 0);
+        let (holder, last) = ((first + 1) % 3, (first + 2) % 3);
+        world.network.cut([first].into(), [last].into(), true);
+        world.loses = Some(|message| !matches!(message, Message::Term { .. }));
+        let ticket = world.claim(first, true).unwrap();
+        world.just_until(|world| world.answer_to(ticket).is_some())?;
+        let shown = world.last_claim_on(first);
+        world.reboot(first);
+        assert_ne!(world.last_claim_on(holder), shown, "it has applied the claim");
+        world.loses = (!can_close).then_some(|message| matches!(message, Message::Term { .. }));
+        let is_spared = stop(&mut world, &[holder])? == [holder];
+        assert_eq!((is_spared, world.last_claim_on(last) == shown), (can_close, can_close));
+    }
+    Ok(())
 }

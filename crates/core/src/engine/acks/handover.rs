@@ -10,14 +10,19 @@
 //! do and most voters have stayed reachable since they arrived.
 //!
 //! Only peers that answer during the stop count. Any other peer's directory may have been deleted.
+//!
+//! No summary shows a claim that a voter has only saved. So it first waits until that is applied or dropped.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
+use super::freshness::claims::is_in_doubt;
 use crate::consensus::majority;
 use crate::engine::STRICT_COPIES;
 use crate::engine::node::Node;
 use crate::fleet_state::FleetState;
 use crate::ids::{Address, MILLI, MemberId, Micros, OriginId, SECOND, TxnId};
+use crate::term::Bundle;
 use crate::token::Position;
 use crate::txn::Txn;
 use crate::wire::{Hold, Message, Purpose, Reply, Standing, Tag, VersionVector};
@@ -80,6 +85,8 @@ struct Stop {
     /// What peers must hold. It is fixed once the node refuses writes, since anything later has
     /// come from a peer.
     owed: Option<Owed>,
+    /// The last claim that the node had only saved by then, for as long as that is undecided.
+    claim: Option<Arc<Bundle>>,
     ticket: u64,
     /// The running members that have said that they hold what is owed.
     takers: BTreeSet<MemberId>,
@@ -351,7 +358,11 @@ impl Handover {
                 ..Stop::default()
             }
         });
-        if !takes_writes && stop.owed.is_none() {
+        let is_open = |claim: &Arc<Bundle>| is_in_doubt(claim, &node.durable);
+        let is_decided = stop.claim.take_if(|it| !is_open(it)).is_some();
+        if !takes_writes && stop.owed.is_none() || is_decided {
+            stop.claim = node.saved_claim.clone().filter(|it| !is_decided && is_open(it));
+            (stop.takers, stop.safe_since) = Default::default();
             stop.owed = Some(self.owed(&node.durable));
             (stop.ticket, stop.ask_at, stop.hope_until) = (node.rng.u64(..), now, now + HOPE);
             // An empty directory answers too, if one has taken the place of a copy.
@@ -417,10 +428,11 @@ impl Handover {
         let Some(owed) = &stop.owed else { return false };
         let Copies { places, are_proof, .. } =
             self.copies(node, stop, owed, |id| stop.present.contains(&id));
-        let was_shared = self.copies(node, stop, owed, |_| true).are_many;
+        let was_shared = stop.claim.is_none() && self.copies(node, stop, owed, |_| true).are_many;
         // Those who have left meanwhile were told that their directories can go.
         let is_last = stop.had_peers && node.durable.members().nth(1).is_none();
-        stop.progress.is_safe = !is_last && (are_proof || has_taker(node, stop));
+        stop.progress.is_safe =
+            !is_last && stop.claim.is_none() && (are_proof || has_taker(node, stop));
         stop.progress.was_shared = was_shared;
         let has_prospects = node.circle.iter().any(|(peer, _)| !places.contains(peer));
         if has_prospects {

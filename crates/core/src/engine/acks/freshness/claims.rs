@@ -71,7 +71,7 @@ impl Claims {
 
 /// Whether a saved claim may have been acknowledged, and this node lacks it. A sole voter publishes it before anybody is
 /// answered, and an operator who breaks a term gives up its last claims.
-pub(super) fn is_in_doubt(claim: &Bundle, fleet_state: &FleetState) -> bool {
+pub(in crate::engine::acks) fn is_in_doubt(claim: &Bundle, fleet_state: &FleetState) -> bool {
     fleet_state.lacks_bundle(claim)
         && !fleet_state.is_term_broken()
         && fleet_state.term().is_some_and(|it| it.acceptors.len() > 1)

@@ -12,7 +12,7 @@
 //! A position grows with the fleet, so few of them may cross a thin link. Asking less never makes a node
 //! seem fresher than it is.
 
-mod claims;
+pub(super) mod claims;
 mod elapsed;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -147,6 +147,12 @@ impl Cursor {
         {
             return Err(Gap::Stranded);
         }
+        // A term's end is fixed by the decree that begins the next, long before a seal closes it.
+        let is_past_end =
+            |(id, last): (&_, &u64)| fleet_state.end_of_term(*id).is_some_and(|end| end < *last);
+        if self.versions.iter().any(is_past_end) {
+            return Err(Gap::Stranded);
+        }
         let mut goal =
             Goal { wants: Vec::new(), floor: fleet_state.prune_point(), ended: Vec::new() };
         let open = fleet_state.origins().iter().map(|(id, it)| (*id, it.version, it.time, false));

@@ -15,6 +15,7 @@ use crate::catch_up::await_seal;
 use crate::grants::{As, TAIL, node_with_tokens};
 use crate::harness::{Http, StopOnDrop, TestFleet, eventually, numbers};
 use crate::leaving::await_pruning;
+use crate::linearizable::{decided, leader};
 
 pub fn lines(node: &Http, params: &str) -> impl Iterator<Item = Value> + use<> {
     lines_for("", node, params)
@@ -460,4 +461,37 @@ fn a_node_that_is_down_is_not_taken_to_have_a_gap() {
     }
     fleet.start("n0").unwrap();
     assert_eq!(runtime.block_on(next_transaction(&mut changes)).head.token, token);
+}
+
+#[test]
+fn a_cursor_that_covers_lost_claims_meets_its_gap_before_any_new_claim() {
+    let fleet = crate::linearizable::fleet(3);
+    crate::members::await_voters(&fleet, 3);
+    decided(&fleet.n(0), "kept", "INSERT INTO hosts (name, app) VALUES ('kept', '')").ok();
+    // The survivor must know the term in which the others go on.
+    let last = (leader(&fleet) + 1) % 3;
+    let (node, others) = (fleet.n(last), [(last + 1) % 3, (last + 2) % 3]);
+    eventually("it has the claim", || node.query("level=linearizable", "SELECT 1").status == 200);
+    fleet.partition(&format!("n{last}")).unwrap();
+    let claim = |app| format!("INSERT INTO hosts (name, app) VALUES ('a', '{app}')");
+    decided(&fleet.n(others[0]), "lost", &claim("lost")).ok();
+    let from = cursor_of(&fleet.n(others[0]));
+    let [a, b] = others.map(|it| format!("n{it}"));
+    fleet.kill(&format!("{a},{b}")).unwrap();
+    let force = format!("/v1/members/{a}/retire?force=true&gone={b}");
+    eventually("it is forced", || node.post(&force, "").status == 200);
+    let retire = format!("/v1/members/{b}/retire?disk_lost=true");
+    eventually("both are retired", || node.post(&retire, "").status == 200);
+    decided(&node, "again", &claim("again")).ok();
+    let mut told = Vec::new();
+    eventually("it can tell", || {
+        let url = format!("{}/v1/changes?from={from}", node.url);
+        let reply = node.agent.get(url).call().unwrap();
+        let is_open = reply.status() == 200;
+        let lines = BufReader::new(reply.into_body().into_reader()).lines();
+        let lines = lines.map(|line| line.unwrap().parse::<Value>().unwrap());
+        told = Vec::from_iter(lines.filter(|it| it.get("resume").is_none()).take(1));
+        is_open
+    });
+    assert!(told[0]["gap"]["reason"].to_string().contains("left out"), "{told:?}");
 }

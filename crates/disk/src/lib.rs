@@ -61,6 +61,7 @@ pub use client::undo::UndoWriter;
 pub use client::written::{Found, Written};
 pub use directory::Directory;
 pub use directory::backup::check_backup;
+pub use directory::exclusion::Exclusion;
 pub use error::Error;
 pub use handle::Disk;
 pub use integrity::audit::{Order, Outcome};

@@ -111,6 +111,7 @@ impl Run {
                 match state {
                     State::Joining => self.order(ReplaySetAside),
                     State::Ready => self.order(ShowFile),
+                    State::Expelled => self.order(HideFile),
                     _ => {}
                 }
                 return Some(action);
@@ -226,10 +227,10 @@ pub(crate) fn go_on_as(writer: &mut Writer, member: Option<MemberId>) -> Result<
 /// A node that answers lets other programs read a file that it had hidden, unless it refuses a table.
 pub(crate) fn show_file(writer: &mut Writer) -> Result<(), Error> {
     let is_leaving = writer.replica.fleet_state.is_leaving(writer.member);
-    Ok(writer.replica.db.set_hidden(is_leaving)?)
+    Ok(writer.replica.db.set_hidden(is_leaving || !writer.shared.is_ready.load(Relaxed))?)
 }
 
-/// The file of a node that has left gets no more writes, and a reader could not tell.
+/// The file of a node that has left or is expelled gets no more writes, and a reader could not tell.
 pub(crate) fn hide_file(writer: &mut Writer) -> Result<(), Error> {
     Ok(writer.replica.db.set_hidden(true)?)
 }

@@ -44,6 +44,7 @@
 //! and 3 have neither.
 
 pub(crate) mod backup;
+pub(crate) mod exclusion;
 pub(crate) mod fleet_state_tail;
 pub(crate) mod identity;
 mod log_owner;

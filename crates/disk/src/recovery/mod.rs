@@ -20,7 +20,7 @@ use crate::client::shown::mark;
 use crate::directory::identity::Identity;
 use crate::directory::remove_if_there;
 use crate::writer::replica::{Bookmarks, Replica};
-use crate::{Directory, Error, Rebuilding, random_id, stranded};
+use crate::{Directory, Error, Exclusion, Rebuilding, random_id, stranded};
 
 pub const IF_ALONE: &str =
     "(if no other member is left, stop it and run `meshrow init --from-existing`)";
@@ -108,7 +108,9 @@ fn recover_with(dir: &Directory, options: &Options, scan: PageScan) -> Result<Re
     let rebuilding = set_aside::awaits_replay(dir)?.filter(|_| !is_member);
     let is_latest =
         is_member && mark::peek(dir, member, &replica.fleet_state).covers(&replica.fleet_state);
-    replica.db.set_hidden(!is_latest || replica.fleet_state.is_leaving(member))?;
+    let is_out =
+        replica.fleet_state.is_leaving(member) || Exclusion::read(dir.path(), member).is_some();
+    replica.db.set_hidden(!is_latest || is_out)?;
     replica.db.admit_readers()?;
     stranded::cuts::judge(dir, &mut replica, member, is_latest)?;
     Identity::save(dir, member, &mut replica)?;

@@ -206,3 +206,29 @@ fn a_program_that_holds_a_read_open_is_named_in_status_until_it_lets_go() {
     assert_eq!(shell.ask("COMMIT; SELECT 1"), "1");
     eventually("the report goes", || !is_reported());
 }
+
+#[test]
+fn a_node_that_is_cast_out_hides_its_file() {
+    let fleet = TestFleet::up(5, 1);
+    crate::members::await_voters(&fleet, 5);
+    fleet.n(0).write("INSERT INTO items VALUES (1, 0)").ok();
+    fleet.converge();
+    let is_readable = |name: &str| {
+        let path = fleet.node(name).unwrap().dir.join("data.db");
+        let mut command = Command::new("sqlite3");
+        command.args(["-readonly", "-cmd", ".timeout 30000"]).arg(path).arg("SELECT * FROM items");
+        command.output().unwrap().status.success()
+    };
+    assert!(is_readable("n3") && is_readable("n4"));
+    fleet.n(0).post("/v1/members/n4/evict", "").ok();
+    eventually("the evicted node hides its file", || !is_readable("n4"));
+    // It has no ticket, so it cannot join again.
+    fleet.kill("n3").unwrap();
+    eventually("it is retired", || fleet.n(0).post("/v1/members/n3/retire", "").status == 200);
+    for _ in 0..2 {
+        fleet.run(Verb::Start { names: "n3".into(), wait: std::time::Duration::ZERO }).unwrap();
+        eventually("it knows", || fleet.n(3).get("/v1/health").body.contains("it was retired"));
+        eventually("the retired node hides its file", || !is_readable("n3"));
+        fleet.kill("n3").unwrap();
+    }
+}

@@ -1,6 +1,5 @@
 //! Runs the protocol engine: feeds it frames, the disk's news and the time, and does what it asks.
 
-mod exclusion;
 mod expulsion;
 mod hops;
 mod link;
@@ -19,12 +18,11 @@ use meshrow_core::ids::{Address, FleetId, MILLI, MemberId, Micros, NodeKey, SECO
 use meshrow_core::lane::WIDE_FRAME_BYTES;
 use meshrow_core::term::{self, Task};
 use meshrow_core::wire::Envelope;
-use meshrow_disk::{Notice, Opened};
+use meshrow_disk::{Exclusion, Notice, Opened};
 use meshrow_net::shaping::FineTimer;
 use meshrow_net::{Events, MAX_FRAME, Refusal, Transport};
 use meshrow_store::refused;
 
-use self::exclusion::Exclusion;
 pub(crate) use self::link::{Input, Link};
 use self::mail::Mailbox;
 pub(crate) use self::running::Running;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use meshrow_core::ids::MemberId;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Exclusion {
+pub enum Exclusion {
     Evicted,
     Retired,
 }

@@ -57,7 +57,7 @@ Within a row, later entries build on earlier ones or replace them, so **read the
 | When may a tombstone go? | [Sealing](sealing.md), [Absence](absence.md), [Short reports](short-reports.md) |
 | How does a write reach every node? | [Broadcast](broadcast.md), [Three planes](three-planes.md), [Mending](mending.md), [Bad links](full-links.md), [What keeps a thin link full](thin-links-in-large-fleets.md), [False jams](false-jams.md) |
 | TCP, QUIC or UDP? | [Transport](transport.md), [Datagrams](datagrams.md), [Narrow paths](narrow-paths.md), [Lossy or full](lossy-or-full.md), [A delay that is not our queue](wandering-delay.md) |
-| How does a node catch up? | [Catch-up](catch-up.md), [Jams](jams.md), [Slow replay](slow-replay.md), [Slow sources](slow-sources.md), [Late joiners](late-joiners.md), [Short cuts](short-cuts.md) |
+| How does a node catch up? | [Catch-up](catch-up.md), [Jams](jams.md), [Slow replay](slow-replay.md), [Slow sources](slow-sources.md), [Late joiners](late-joiners.md), [Crowds](crowds.md), [Short cuts](short-cuts.md) |
 | How does much data cross regions? | [Parallel transfer](parallel-transfer.md), [Swarm](swarm.md) |
 | How do the sides of a partition merge? | [Merging](merging.md), [Backlog](backlog.md), [Reunions](reunions.md), [Merging in step](merging-in-step.md), [Calm reunions](calm-reunions.md), [Timelines](catch-up-timelines.md), [What keeps it slow](queue-and-merge.md) |
 | What does a token prove? | [Acknowledgements](acknowledgements.md), [Positions](positions.md), [Deputies](deputies.md) |

@@ -57,6 +57,10 @@ These runs had two of the joiners beside the seeds, as the real one had five, an
 
 The runs of 0.6.0 came between the others. The link needs only a few seconds for one copy, so this is still far from the limit.
 
+## On 900 real nodes
+
+**Do 897 empty nodes now join three seeds, and does the fleet return from a boot now that all voters must?** The rig guesses at the limit of the seeds' link, and has a fifth of the joiners, so only real machines can say. No load runs, so twelve nodes can share each machine of eight cores. That takes 75 machines, and two for the driver.
+
 ## What it costs
 
 - A lossy path that carries only the live lane is found lossy up to a few seconds later.

@@ -25,9 +25,11 @@ Doubling those 3 s at each replacement would let it finish. But a quick follower
 
 ## `ADD COLUMN` stopped a follower that had 1.5 times its file's size free
 
-Every changed table was rebuilt through a copy. A table that has only gained columns is now [altered in place again](computed_default_stops_follower.md), where that is safe. Other changes still need room for the copies.
+Every changed table was rebuilt through a copy. A table that has only gained columns is now [altered in place again](computed_default_stops_follower.md), where that is safe. Other changes still need room for a copy.
 
-**Test.** `an_added_column_takes_no_room_unless_its_default_is_no_longer_a_constant`.
+Those used to write the table twice: to the side, and back under its new definition. Each written page takes room in the draft and again in the WAL, so a table of about 35 MB could not be changed on a disk of 200 MiB. The old table is now only renamed, and that case fits.
+
+**Tests.** `an_added_column_takes_no_room_unless_its_default_is_no_longer_a_constant`, and `known_issue_a_renamed_column_needs_more_free_disk_than_its_file_takes` for both what fits and what remains.
 
 ## A follower that was upgraded by a boot ignored `--trust-disk`
 

@@ -6,6 +6,8 @@
 
 **Cause.** A follower always writes the guards of format 6.
 
-**Fix.** None yet. Passing the fleet's format is not enough: the follower would also have to write them again when that rises, with no change to the catalog.
+This release no longer runs beside 0.5.0. So it now takes a fleet of an old format that was upgraded with a stop, and lasts until its last member has started or is retired.
+
+**Fix.** None, since that code would serve only such a fleet. Passing the fleet's format is not enough: the follower would also have to write them again when that rises, with no change to the catalog.
 
 **Test.** `known_issue_a_copy_has_the_guards_of_format_6_in_a_fleet_of_format_5`.

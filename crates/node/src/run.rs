@@ -205,6 +205,7 @@ async fn follow<F: Future<Output = ()> + Send + 'static>(
     let ports = ports.inspect_err(|_| drop(disk.stop()))?;
     let shutdown = async {
         interrupted.await;
+        meshrow_store::allow_restart(false);
         node.change_gate(Gate::stop);
         futures_util::future::try_join_all(ports).await
     };

@@ -29,15 +29,7 @@ pub fn conform(conn: &Connection, target: &Catalog) -> Result<bool, Error> {
         let name = quote(&table.name);
         match target.table_by_id(table.id) {
             Some(new) if stays(table, new) => {}
-            Some(_) => conn.execute_batch(&format!(
-                "CREATE TABLE main.{} AS SELECT {} FROM main.{name}; DROP TABLE main.{name}",
-                aside(table),
-                list(table.stored_columns().map(|it| format!(
-                    "+{} AS c{}",
-                    quote(&it.name),
-                    it.id
-                )))
-            ))?,
+            Some(_) => put_aside(conn, table)?,
             None => conn.execute_batch(&format!("DROP TABLE main.{name}"))?,
         }
     }
@@ -102,6 +94,15 @@ fn aside(table: &Table) -> String {
     format!("{RESERVED_PREFIX}aside_{}", table.id)
 }
 
+/// Renames it, and leaves the name as it is in other tables' references.
+fn put_aside(conn: &Connection, table: &Table) -> Result<(), Error> {
+    conn.pragma_update(None, "legacy_alter_table", true)?;
+    let rename = format!("ALTER TABLE main.{} RENAME TO {}", quote(&table.name), aside(table));
+    let outcome = conn.execute_batch(&rename);
+    conn.pragma_update(None, "legacy_alter_table", false)?;
+    Ok(outcome?)
+}
+
 fn list(items: impl Iterator<Item = String>) -> String {
     Vec::from_iter(items).join(", ")
 }
@@ -109,13 +110,13 @@ fn list(items: impl Iterator<Item = String>) -> String {
 /// Says whether it has kept all rows.
 fn rebuild(conn: &Connection, old: &Table, new: &Table) -> Result<bool, Error> {
     conn.execute_batch(&new.sql)?;
-    let common =
-        || new.stored_columns().filter(|it| old.stored_columns().any(|was| was.id == it.id));
+    let before = |id| old.stored_columns().find(|was| was.id == id);
+    let common = || new.stored_columns().filter_map(|it| Some((before(it.id)?, it)));
     let copy = format!(
         "INSERT OR IGNORE INTO main.{} ({}) SELECT {} FROM main.{}",
         quote(&new.name),
-        list(common().map(|it| quote(&it.name))),
-        list(common().map(|it| format!("c{}", it.id))),
+        list(common().map(|(_, it)| quote(&it.name))),
+        list(common().map(|(was, _)| format!("+{}", quote(&was.name)))),
         aside(old)
     );
     // Two fleets may have given one id to tables that have nothing in common.
@@ -175,6 +176,21 @@ mod tests {
     }
 
     /// A follower's digest then differs from its upstream's, though its rows are right.
+    #[test]
+    fn references_to_a_rebuilt_table_keep_its_name() {
+        let [member, copy] = [(); 2].map(|()| Connection::open_in_memory().unwrap());
+        copy.execute_batch("PRAGMA foreign_keys = OFF").unwrap();
+        conform(&copy, &migrate(&member, &["CREATE TABLE t (k INT PRIMARY KEY, v)"])).unwrap();
+        let other = "CREATE TABLE _meshrow_other (k REFERENCES t)";
+        copy.execute_batch(&format!("{other}; INSERT INTO t VALUES (1, 'once')")).unwrap();
+        conform(&copy, &migrate(&member, &["ALTER TABLE t RENAME COLUMN v TO w"])).unwrap();
+        assert_eq!(text(&copy, "SELECT w FROM t"), "once");
+        assert_eq!(
+            text(&copy, "SELECT sql FROM sqlite_schema WHERE name = '_meshrow_other'"),
+            other
+        );
+    }
+
     #[test]
     fn known_issue_a_copy_has_the_guards_of_format_6_in_a_fleet_of_format_5() {
         let [member, copy] = [(); 2].map(|()| Connection::open_in_memory().unwrap());

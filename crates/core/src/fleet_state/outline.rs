@@ -153,6 +153,8 @@ impl FleetState {
         } = *heads;
         patch(&mut decreed.closed, closed);
         patch(&mut decreed.landmarks, landmarks);
+        // An outline from the middle of the advance may have an origin that was open only then.
+        closed.iter().filter(|it| it.1.is_some()).for_each(|it| _ = self.origins.remove(&it.0));
     }
 
     fn heads(&self) -> Heads {

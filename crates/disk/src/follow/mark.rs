@@ -3,13 +3,12 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::os::unix::fs::{FileExt, MetadataExt};
 
 use meshrow_core::ids::MemberId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Directory;
-use crate::client::shown::mark::{BOOT_ID, mark_path, open, remove_unused};
+use crate::client::shown::mark::{BOOT_ID, is_gone, mark_path, open, open_at_start, write_or_void};
 
 /// The random id of a copy's life, and how many batches and comparisons it has synced.
 pub(super) type Count = (u64, u64);
@@ -27,18 +26,13 @@ pub(super) fn id(dir: &Directory) -> MemberId {
 
 impl Mark {
     pub fn open(dir: &Directory) -> Self {
-        remove_unused();
-        let path = mark_path(id(dir));
-        let file = open(&path, true).inspect_err(|error| {
-            tracing::warn!(%error, "cannot use {path:?}, so each start will wait for an upstream");
-        });
-        let file = file.ok().filter(|it| it.try_lock().is_ok());
+        let file = open_at_start(id(dir)).filter(|it| it.try_lock().is_ok());
         Self { shown: file.as_ref().and_then(read), file }
     }
 
     /// Puts the file back, if a cleaner has removed it.
     pub fn tend(&mut self, dir: &Directory) {
-        if !self.file.as_ref().is_some_and(|it| it.metadata().is_ok_and(|it| it.nlink() > 0)) {
+        if is_gone(self.file.as_ref()) {
             self.file = open(&mark_path(id(dir)), true).ok().filter(|it| it.try_lock().is_ok());
             self.shown.take().into_iter().for_each(|count| self.set(count));
         }
@@ -55,10 +49,7 @@ impl Mark {
             && let Some(file) = &self.file
         {
             let bytes = [&count.0.to_le_bytes()[..], &count.1.to_le_bytes(), &BOOT_ID].concat();
-            if file.write_all_at(&bytes, 0).is_err() {
-                // No mark is safe, and an older one is not.
-                let _ = file.set_len(0);
-            }
+            write_or_void(file, &bytes, 0);
         }
     }
 }

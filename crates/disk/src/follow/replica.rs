@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::mark::{Count, Mark};
 use super::notes::OUTLINE;
 use crate::directory::if_there;
+use crate::integrity::scrub::removals::OpenFiles;
 use crate::{Directory, Error, random_id};
 
 const SAVED: &str = "following";
@@ -74,6 +75,9 @@ impl Replica {
         let Some(saved) = db.meta(SAVED)? else {
             if db.catalog().version > 0 {
                 return Err(damaged("its tables are not a follower's"));
+            }
+            if OUTLINE.read(dir).is_some_and(|it: Saved| !it.outline.is_empty()) {
+                return Err(Error::Damaged("data.db was removed".into()));
             }
             let log = Log::create(&dir.log_path(), random_id()?, options.clone())?;
             let (outline, scope) = Default::default();
@@ -146,6 +150,10 @@ impl Replica {
         if !std::mem::replace(&mut self.is_noted, true) {
             let _ = OUTLINE.write(dir, &self.to_save());
         }
+    }
+
+    pub fn files(&mut self, dir: &Directory) -> Result<OpenFiles, Error> {
+        Ok(OpenFiles::new(dir.db_path(), self.log.reader().clone(), self.db.companions()?))
     }
 
     pub fn count(&self) -> Count {

@@ -1,4 +1,4 @@
-//! The one thread that writes to a follower's directory. It opens that again after each failure.
+//! The one thread that writes to a follower's directory, under [a member's supervisor](supervisor).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,22 +7,23 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::fleet_state::FleetState;
 use meshrow_core::follow::{Batch, Due, MAX_BATCH_BYTES};
-use meshrow_store::{Admission, Alarm, Readers, Schema, refused};
+use meshrow_store::{Alarm, Schema, refused};
 
 use super::backlog::{Content, Item};
 use super::draft::Draft;
 use super::following::Inner;
 use super::mark::Mark;
-use super::notes::{DISCARDED, DOUBTED, NARROWED, UNPROVEN};
+use super::notes::{DISCARDED, DOUBTED, NARROWED, OUTLINE, UNPROVEN};
 use super::now;
 use super::replica::{Remains, Replica};
 use super::room::Room;
 use super::upstream::BEAT;
 use crate::Error;
-use crate::recovery::{full, set_aside};
+use crate::integrity::scrub::removals::OpenFiles;
+use crate::recovery::set_aside;
+use crate::threads::supervisor::{self, Access, Role, without_panic};
 use crate::writer::room::LOOK_EVERY;
 
-const RETRY: Duration = Duration::from_secs(1);
 /// While reads wait for a checkpoint, it is taken a step further this often.
 const TEND_EVERY: Duration = Duration::from_millis(2);
 /// Every page is checked this often for each GiB of file, and no more often than the second time.
@@ -33,9 +34,6 @@ type Chore = Option<JoinHandle<Result<(), Error>>>;
 pub(super) struct Writer<'a> {
     inner: &'a Arc<Inner>,
     mark: Mark,
-    readers: Readers,
-    /// Other programs may open the file for as long as those readers answer.
-    admission: Option<Admission>,
     may_answer: bool,
     beat_at: Instant,
     alarm: Alarm,
@@ -47,6 +45,80 @@ pub(super) struct Writer<'a> {
     is_narrowed: bool,
     /// The copy was closed only to lose its page journal, so the batches that wait still continue it.
     keeps_queue: bool,
+    /// Only the page journal still has bytes of a withheld table.
+    has_forgotten: bool,
+    /// What the copy had shown, if it was open when it failed.
+    held: Option<Remains>,
+}
+
+impl Role for Writer<'_> {
+    /// It passes health once it is open again, so a disk that keeps failing must keep it closed for long.
+    const FIRST_RETRY: Duration = Duration::from_secs(1);
+    type Opened = OpenFiles;
+
+    fn open(&mut self, failure: Option<&Error>, access: &mut Access) -> Result<OpenFiles, Error> {
+        without_panic(|| self.open_copy(failure.is_some(), access))
+    }
+
+    fn serve(&mut self, files: OpenFiles, _: &Access) -> Result<(), Error> {
+        without_panic(|| self.work(&files)).map(|it| self.has_forgotten = it)
+    }
+
+    fn close(&mut self, outcome: Result<(), Error>, _: &mut Access) -> Result<(), Error> {
+        let Inner { dir, hub, replica, follower, changes, .. } = &**self.inner;
+        let has_forgotten = std::mem::take(&mut self.has_forgotten);
+        self.trim.take().map(JoinHandle::join);
+        let closing = replica.lock().take();
+        let place = follower.lock().place();
+        self.keeps_queue =
+            has_forgotten && follower.lock().has_queued_only(|it| it.bytes().is_some());
+        if !self.keeps_queue {
+            follower.lock().on_closed();
+        }
+        hub.change(|ring| ring.cut(None));
+        changes.send_replace(());
+        self.mark.tend(dir);
+        if outcome.is_err() {
+            self.held = closing.map(|it| Remains {
+                outline: it.outline,
+                setbacks: it.setbacks,
+                is_whole: true,
+            });
+            return outcome;
+        }
+        self.scrub.take_if(|_| has_forgotten).map(JoinHandle::join);
+        closing.map_or(Ok(()), |it| it.close(dir, place))?;
+        // Closing has removed the page journal, which had the last of those bytes.
+        Ok(if has_forgotten { NARROWED.remove(dir) } else { Ok(()) }?)
+    }
+
+    fn on_failure(&mut self, mut error: Error) -> Error {
+        let Inner { dir, shared, follower, changes, condition, .. } = &**self.inner;
+        if std::mem::take(&mut self.keeps_queue) {
+            follower.lock().on_closed();
+            changes.send_replace(());
+        }
+        shared.shown.begin_recovery();
+        let held = self.held.take();
+        if matches!(error, Error::Damaged(_)) {
+            (self.may_answer, self.scrub) = (false, None);
+            self.note_discarded(held);
+            // It holds nothing that an upstream lacks.
+            tracing::warn!("this follower's files were damaged, so it copies them again: {error}");
+            let discarded = set_aside::discard_live_files(dir).and_then(|()| OUTLINE.remove(dir));
+            error = discarded.map_or_else(Error::from, |()| error);
+        } else {
+            tracing::error!("storage failed, so this follower falls behind: {error}");
+        }
+        condition.send_modify(|it| {
+            (it.may_answer, it.failure) = (self.may_answer, Some(error.to_string()));
+        });
+        error
+    }
+
+    fn on_stop(&mut self) {
+        self.mark.tend(&self.inner.dir);
+    }
 }
 
 impl<'a> Writer<'a> {
@@ -54,8 +126,6 @@ impl<'a> Writer<'a> {
         Self {
             inner,
             mark: Mark::open(&inner.dir),
-            readers: Readers::open(&inner.shared.db_path),
-            admission: None,
             may_answer: false,
             beat_at: Instant::now(),
             alarm: Alarm::listen(),
@@ -65,78 +135,21 @@ impl<'a> Writer<'a> {
             room: Room::default(),
             is_narrowed: false,
             keeps_queue: false,
+            has_forgotten: false,
+            held: None,
         }
     }
 
-    pub fn run(mut self) -> Result<(), Error> {
-        let Inner { dir, shared, hub, replica, follower, changes, condition, .. } = &**self.inner;
-        loop {
-            let work = std::panic::AssertUnwindSafe(|| self.open().and_then(|()| self.work()));
-            let outcome = std::panic::catch_unwind(work)
-                .unwrap_or_else(|_| Err(Error::Storage("the writer met a bug".into())));
-            self.trim.take().map(JoinHandle::join);
-            let mut closing = replica.lock().take();
-            let place = follower.lock().place();
-            self.keeps_queue = matches!(outcome, Ok(true))
-                && follower.lock().has_queued_only(|it| it.bytes().is_some());
-            if !self.keeps_queue {
-                follower.lock().on_closed();
-            }
-            hub.change(|ring| ring.cut(None));
-            changes.send_replace(());
-            self.mark.tend(dir);
-            let outcome = outcome.and_then(|has_forgotten| {
-                self.scrub.take_if(|_| has_forgotten).map(JoinHandle::join);
-                closing.take().map_or(Ok(()), |it| it.close(dir, place))?;
-                // Closing has removed the page journal, which had the last of those bytes.
-                Ok(if has_forgotten { NARROWED.remove(dir) } else { Ok(()) }?)
-            });
-            let mut error = match outcome {
-                Ok(()) if shared.is_stopping() => return Ok(()),
-                Ok(()) => continue,
-                Err(error) => error,
-            };
-            if std::mem::take(&mut self.keeps_queue) {
-                follower.lock().on_closed();
-                changes.send_replace(());
-            }
-            shared.shown.begin_recovery();
-            let is_damaged = matches!(error, Error::Damaged(_));
-            if is_damaged {
-                std::mem::replace(&mut self.readers, Readers::open(&shared.db_path)).withdraw();
-                (self.admission, self.may_answer, self.scrub) = (None, false, None);
-            }
-            let held = closing.map(|it| Remains {
-                outline: it.outline,
-                setbacks: it.setbacks,
-                is_whole: true,
-            });
-            if is_damaged {
-                self.note_discarded(held);
-                // It holds nothing that an upstream lacks.
-                tracing::warn!(
-                    "this follower's files were damaged, so it copies them again: {error}"
-                );
-                error = set_aside::discard_live_files(dir).map_or_else(Error::from, |()| error);
-            } else {
-                tracing::error!("storage failed, so this follower falls behind: {error}");
-            }
-            condition.send_modify(|it| {
-                (it.may_answer, it.failure) = (self.may_answer, Some(error.to_string()));
-            });
-            if shared.is_stopping() {
-                return Err(error);
-            }
-            thread::sleep(RETRY);
-        }
+    pub fn run(self) -> Result<(), Error> {
+        let inner = self.inner;
+        supervisor::supervise(&inner.dir, &inner.shared, self)
     }
 
-    fn open(&mut self) -> Result<(), Error> {
+    fn open_copy(&mut self, has_failed: bool, access: &mut Access) -> Result<OpenFiles, Error> {
         let Inner { dir, shared, settings, follower, changes, condition, .. } = &**self.inner;
-        dir.check_in_place()?;
-        full::reclaim(dir, shared);
         let mut replica = Replica::open(dir, &shared.options.log)?;
-        if condition.borrow().failure.is_some() {
+        let files = replica.files(dir)?;
+        if has_failed {
             replica.probe()?;
         }
         if replica.outline.is_empty() {
@@ -158,9 +171,7 @@ impl<'a> Writer<'a> {
         replica.db.guard_second_names()?;
         replica.db.set_hidden(!self.may_answer)?;
         replica.db.admit_readers()?;
-        if self.admission.is_none() {
-            self.admission = Some(replica.db.keep_admission()?);
-        }
+        access.admit(&mut replica.db)?;
         replica.db.report_to(shared.feed.clone());
         match self.may_answer {
             true => shared.shown.resume(&replica.outline),
@@ -176,10 +187,10 @@ impl<'a> Writer<'a> {
         changes.send_replace(());
         condition.send_modify(|it| {
             let number = it.readers.as_ref().map_or(0, |it| it.0 + 1);
-            it.readers = Some((number, self.readers.renewed()));
+            it.readers = Some((number, access.readers.renewed()));
             (it.may_answer, it.failure, it.setbacks) = (self.may_answer, None, setbacks);
         });
-        Ok(())
+        Ok(files)
     }
 
     /// Keeps what a damaged copy has shown, to judge the next one by. If some of that is unknown, nothing
@@ -221,7 +232,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Ends at a stop, or gives `true` once only the page journal has bytes of a withheld table.
-    fn work(&mut self) -> Result<bool, Error> {
+    fn work(&mut self, files: &OpenFiles) -> Result<bool, Error> {
         let inner = self.inner;
         // What has come is shown before a stop, so that the next start can go on from its end.
         let is_due = || inner.follower.lock().next_due().is_some_and(|at| at <= now());
@@ -239,7 +250,7 @@ impl<'a> Writer<'a> {
                 };
                 let due = has_room.then(|| inner.follower.lock().take_due(now(), fits)).flatten();
                 due.map(|due| self.show(replica, due)).transpose()?;
-                self.do_chores(replica)?;
+                self.do_chores(replica, files)?;
                 Ok((has_room, replica.db.is_awaited()))
             })?;
             if !has_room {
@@ -379,7 +390,7 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    fn do_chores(&mut self, replica: &mut Replica) -> Result<(), Error> {
+    fn do_chores(&mut self, replica: &mut Replica, files: &OpenFiles) -> Result<(), Error> {
         if replica.db.is_awaited() {
             replica.db.tend()?;
         }
@@ -391,6 +402,7 @@ impl<'a> Writer<'a> {
         let fresh_at = *hub.fresh_at.lock();
         hub.change(|ring| ring.beat(fresh_at));
         dir.check_in_place()?;
+        files.check_tables().and_then(|()| files.check_others())?;
         self.mark.tend(dir);
         replica.save_if_due()?;
         replica.note_outline(dir);

@@ -1,4 +1,5 @@
-//! Opens the directory, runs one origin's threads, and does so again after each failure.
+//! Opens the directory, serves from it, and does so again after each failure. That is the same for a
+//! member, which runs one origin's threads each time, and for a follower.
 
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -6,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use meshrow_core::ids::OriginId;
 use meshrow_store::budget::STACK_BYTES;
-use meshrow_store::{Admission, Readers};
+use meshrow_store::{Admission, Database, Readers};
 
 use crate::directory::{SPARE_LOG, vote};
 use crate::integrity::{audit, scrub};
@@ -19,57 +20,137 @@ use crate::writer::Writer;
 use crate::writer::queue::{Queue, Status};
 use crate::{Directory, Error, Notice, Opened, Run, random_id, stranded, term};
 
-const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_secs(2);
 /// After a failure the disk must have this much room. Each reopening starts an origin that the
 /// whole fleet must track, so it should not fail again at once.
 pub const ROOM: usize = 4 << 20;
 
+/// What a member or a follower does with its directory.
+pub trait Role {
+    /// How long it rests after a first failure.
+    const FIRST_RETRY: Duration;
+    type Opened;
+
+    /// It is called until the directory has once been open.
+    fn await_room(&mut self, _has_failed: bool) {}
+    fn open(&mut self, failure: Option<&Error>, access: &mut Access)
+    -> Result<Self::Opened, Error>;
+    /// Ends when the disk stops, fails, or must be opened again.
+    fn serve(&mut self, opened: Self::Opened, access: &Access) -> Result<(), Error>;
+    /// It follows each try, even one that could not open the directory.
+    fn close(&mut self, outcome: Result<(), Error>, access: &mut Access) -> Result<(), Error>;
+    /// After damage, the readers have been withdrawn by now.
+    fn on_failure(&mut self, error: Error) -> Error {
+        error
+    }
+    fn on_stop(&mut self);
+}
+
+/// Who may read the file. It outlasts a failure, unless that is damage.
+pub struct Access {
+    pub readers: Readers,
+    /// Other programs may open the file for as long as those readers answer.
+    admission: Option<Admission>,
+}
+
+impl Access {
+    pub fn admit(&mut self, db: &mut Database) -> Result<(), Error> {
+        if self.admission.is_none() {
+            self.admission = Some(db.keep_admission()?);
+        }
+        Ok(())
+    }
+
+    fn withdraw(&mut self, shared: &Shared) {
+        std::mem::replace(&mut self.readers, Readers::open(&shared.db_path)).withdraw();
+        self.admission = None;
+    }
+}
+
 /// Runs on the writer's thread until the disk is stopped. Fails if it was not left in order.
-pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
-    let (mut failure, mut retry) = (None, FIRST_RETRY);
-    let (mut readers, mut has_opened) = (Readers::open(&shared.db_path), false);
-    // Other programs may open the file for as long as those readers answer.
-    let mut admission = None;
+pub fn supervise<R: Role>(dir: &Directory, shared: &Shared, mut role: R) -> Result<(), Error> {
+    let (mut failure, mut retry, mut has_opened) = (None, R::FIRST_RETRY, false);
+    let mut access = Access { readers: Readers::open(&shared.db_path), admission: None };
     loop {
         if !matches!(failure, Some(Error::Damaged(_))) && dir.check_in_place().is_ok() {
             full::reclaim(dir, shared);
         }
         if !has_opened {
-            full::await_room(dir, shared, || room_to_start(dir, failure.is_some()));
+            role.await_room(failure.is_some());
         }
         if shared.is_stopping() {
-            std::mem::take(&mut *shared.shown.mark.lock()).tend();
+            role.on_stop();
             return failure.map_or(Ok(()), Err);
         }
         let began = Instant::now();
-        let opened = open(dir, shared, failure.as_ref(), &mut readers, &mut admission);
+        let opened = dir.check_in_place().and_then(|()| role.open(failure.as_ref(), &mut access));
         if opened.is_ok() && !std::mem::replace(&mut has_opened, true) {
             meshrow_store::allow_restart(true);
         }
-        let served = opened.and_then(|it| serve(dir, shared, it, readers.renewed()));
-        let mended = dir.check_in_place().map_or(Ok(()), |()| {
-            dir.mend_log()?;
-            if served.is_ok() {
-                dir.drop_spare_log()?;
-            }
-            Ok(())
-        });
-        let Err(error) = served.and(mended) else {
-            (failure, admission) = (None, None);
+        let served = opened.and_then(|it| role.serve(it, &access));
+        let Err(error) = role.close(served, &mut access) else {
+            failure = None;
             continue;
         };
         if matches!(error, Error::Damaged(_)) {
             // A wrong index gives wrong answers, and recovery may go back before it goes on.
-            std::mem::replace(&mut readers, Readers::open(&shared.db_path)).withdraw();
-            admission = None;
+            access.withdraw(shared);
         }
+        let error = role.on_failure(error);
         announce_failure(shared, error.to_string());
         failure = Some(error);
-        retry = if began.elapsed() > SLOWEST_RETRY { FIRST_RETRY } else { retry };
+        retry = if began.elapsed() > SLOWEST_RETRY { R::FIRST_RETRY } else { retry };
         pause(shared, retry);
         retry = SLOWEST_RETRY.min(retry * 2);
     }
+}
+
+/// Supervises a member's directory.
+pub fn run(dir: &Directory, shared: &Arc<Shared>) -> Result<(), Error> {
+    supervise(dir, shared, Member { dir, shared })
+}
+
+struct Member<'a> {
+    dir: &'a Directory,
+    shared: &'a Arc<Shared>,
+}
+
+impl Role for Member<'_> {
+    const FIRST_RETRY: Duration = Duration::from_millis(100);
+    type Opened = Recovered;
+
+    fn await_room(&mut self, has_failed: bool) {
+        full::await_room(self.dir, self.shared, || room_to_start(self.dir, has_failed));
+    }
+
+    fn open(&mut self, failure: Option<&Error>, access: &mut Access) -> Result<Recovered, Error> {
+        open(self.dir, self.shared, failure, access)
+    }
+
+    fn serve(&mut self, recovered: Recovered, access: &Access) -> Result<(), Error> {
+        serve(self.dir, self.shared, recovered, access.readers.renewed())
+    }
+
+    fn close(&mut self, served: Result<(), Error>, access: &mut Access) -> Result<(), Error> {
+        let mended = self.dir.check_in_place().map_or(Ok(()), |()| {
+            self.dir.mend_log()?;
+            if served.is_ok() {
+                self.dir.drop_spare_log()?;
+            }
+            Ok(())
+        });
+        served.and(mended).map(|()| access.admission = None)
+    }
+
+    fn on_stop(&mut self) {
+        std::mem::take(&mut *self.shared.shown.mark.lock()).tend();
+    }
+}
+
+/// A panic must not leave the other threads, and every client, waiting for ever.
+pub fn without_panic<T>(work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(work))
+        .unwrap_or_else(|_| Err(Error::Storage("the writer met a bug".into())))
 }
 
 pub fn announce_failure(shared: &Shared, reason: String) {
@@ -93,10 +174,8 @@ fn open(
     dir: &Directory,
     shared: &Shared,
     failure: Option<&Error>,
-    readers: &mut Readers,
-    admission: &mut Option<Admission>,
+    access: &mut Access,
 ) -> Result<Recovered, Error> {
-    dir.check_in_place()?;
     dir.mend_log()?;
     let options = &shared.options.log;
     let in_place = match failure {
@@ -104,10 +183,9 @@ fn open(
         None if !meshrow_store::has_restarted() => recovery::recover_quickly(dir, options),
         _ => recovery::recover_in_place(dir, options),
     };
-    let recovered = match in_place {
+    let mut recovered = match in_place {
         Err(Error::Damaged(reason)) => {
-            std::mem::replace(readers, Readers::open(&shared.db_path)).withdraw();
-            *admission = None;
+            access.withdraw(shared);
             rebuild::rebuild(dir, options, &reason)?
         }
         Ok(mut recovered) if failure.is_some() => {
@@ -116,9 +194,7 @@ fn open(
         }
         other => other?,
     };
-    if admission.is_none() {
-        *admission = Some(recovered.replica.db.keep_admission()?);
-    }
+    access.admit(&mut recovered.replica.db)?;
     Ok(recovered)
 }
 
@@ -197,9 +273,7 @@ fn serve(
             shared.announce(Some(origin), Notice::Opened(Box::new(opened)));
             writer.work()
         };
-        // A panic must not leave the other threads, and every client, waiting for ever.
-        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work))
-            .unwrap_or_else(|_| Err(Error::Storage("the writer met a bug".into())));
+        let outcome = without_panic(work);
         let failed = outcome.as_ref().err().map(|error| Status::Failed(error.to_string()));
         shared.queue.lock().close(failed.unwrap_or(Status::Opening));
         run.stop();

@@ -94,6 +94,21 @@ fn a_follower_of_one_side_of_a_fork_goes_back_once_the_other_has_retired_that_si
 }
 
 #[test]
+fn an_advance_closes_a_run_that_only_an_outline_from_its_middle_has_seen_open() {
+    let mut nodes = fleet::<1>();
+    let before = nodes[0].fleet_state.outline();
+    nodes[0].restart(201);
+    nodes[0].write(&[]);
+    let mut follower = nodes[0].fleet_state.outline();
+    nodes[0].write(&[]);
+    nodes[0].restart(202);
+    seal(&mut nodes);
+    let member = &nodes[0].fleet_state;
+    follower.advance(&member.advance_since(&before));
+    assert_eq!(follower.runs(), member.runs());
+}
+
+#[test]
 fn a_fleet_that_has_forgotten_its_old_runs_does_not_take_a_forks_pruned_writes_for_those() {
     let mut nodes = fleet::<3>();
     nodes[1].write(&[]);

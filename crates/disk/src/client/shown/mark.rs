@@ -118,12 +118,7 @@ impl MarkFile {
     ) -> Assurance {
         let was_latest = self.is_latest || self.names.is_some();
         if self.member != member {
-            remove_unused();
-            let path = mark_path(member);
-            let file = open(&path, true).inspect_err(|error| {
-                tracing::warn!(%error, "cannot use {path:?}, so each start will wait for peers");
-            });
-            let file = file.ok();
+            let file = open_at_start(member);
             let is_locked = file.as_ref().is_some_and(|file| file.try_lock().is_ok());
             let mark = file.as_ref().filter(|_| is_locked).and_then(read);
             let moved_at = uptime().saturating_sub(mark.as_ref().map_or(0, |it| it.age));
@@ -191,7 +186,7 @@ impl MarkFile {
         // Before its start, the member's mark alone may say less than the node has shown.
         let Some(names) = self.names.clone() else { return };
         let path = mark_path(self.member);
-        if !self.file.as_ref().is_some_and(|it| it.metadata().is_ok_and(|it| it.nlink() > 0)) {
+        if is_gone(self.file.as_ref()) {
             (self.file, self.is_locked) = (open(&path, true).ok(), false);
             self.write();
             self.write_custody();
@@ -228,9 +223,7 @@ impl MarkFile {
         let Some(file) = self.file.as_ref().filter(|_| self.is_locked) else { return };
         let mut bytes = postcard::to_stdvec(&self.custody).expect("it always encodes");
         bytes.extend(check_in_this_boot(&bytes));
-        if file.write_all_at(&bytes, CUSTODY_AT as u64).is_err() {
-            let _ = file.set_len(0);
-        }
+        write_or_void(file, &bytes, CUSTODY_AT);
     }
 
     fn write(&mut self) {
@@ -247,11 +240,7 @@ impl MarkFile {
         let mut bytes = postcard::to_stdvec(&mark).expect("a mark always encodes");
         let check = xxh3_64_with_seed(&bytes, self.moved_at ^ seed);
         bytes.extend([self.moved_at, check].map(u64::to_le_bytes).as_flattened());
-        if file.write_all_at(&bytes, at as u64).is_err() {
-            // No mark is safe, and an older one is not.
-            let _ = file.set_len(0);
-            return None;
-        }
+        write_or_void(file, &bytes, at)?;
         (bytes.len() <= RECENT_AT).then_some(Sign { head: *bytes.first_chunk()?, check })
     }
 }
@@ -273,8 +262,28 @@ fn read_all(files: &[PathBuf]) -> Option<Mark> {
     files.iter().filter_map(|file| read_path(file)).reduce(|all, it| all.and(&it))
 }
 
+/// The file of a member's or a follower's mark.
+pub(crate) fn open_at_start(member: MemberId) -> Option<File> {
+    remove_unused();
+    let path = mark_path(member);
+    let file = open(&path, true).inspect_err(|error| {
+        tracing::warn!(%error, "cannot use {path:?}, so each start will wait for peers");
+    });
+    file.ok()
+}
+
+/// Whether the file must be made again.
+pub(crate) fn is_gone(file: Option<&File>) -> bool {
+    !file.is_some_and(|it| it.metadata().is_ok_and(|it| it.nlink() > 0))
+}
+
+/// Empties the file if the write fails. No mark is safe, and an older one is not.
+pub(crate) fn write_or_void(file: &File, bytes: &[u8], at: usize) -> Option<()> {
+    file.write_all_at(bytes, at as u64).inspect_err(|_| _ = file.set_len(0)).ok()
+}
+
 /// Removes this user's old marks that no process holds, and the links that lead to no mark.
-pub(crate) fn remove_unused() {
+fn remove_unused() {
     let (entries, prefix) = (fs::read_dir(SHARED_MEMORY).into_iter().flatten().flatten(), prefix());
     let own = entries.filter(|it| it.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()));
     let (links, files): (Vec<_>, Vec<_>) =

@@ -52,3 +52,17 @@ fn a_schema_change_that_does_not_fit_ends_no_live_query() {
     let next = events.find(|it| it.get("change").or(it.get("error")).is_some()).unwrap();
     assert!(next.get("change").is_some(), "{next}");
 }
+
+#[test]
+#[ignore = "mounts a small disk"]
+fn known_issue_a_renamed_column_needs_more_free_disk_than_its_file_takes() {
+    let (site, disk) = (Site::up(1, 0), SmallDisk::of(200));
+    let member = site.at("n0");
+    fill(&member, 300_000);
+    let node = disk.start(&[&format!("--follow={}", member.url)]);
+    disk.leave(60);
+    let token = member.migrate("ALTER TABLE items RENAME COLUMN value TO worth").token();
+    eventually("it says why it stops", || node.http.status().to_string().contains("disk is "));
+    disk.clear();
+    node.http.rows_after(&token, "SELECT worth FROM items LIMIT 1");
+}

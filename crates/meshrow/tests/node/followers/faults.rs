@@ -339,6 +339,15 @@ fn a_copy_that_no_longer_opens_still_tells_which_writes_it_has_shown() {
 }
 
 #[test]
+fn a_copy_whose_file_is_removed_still_tells_which_writes_it_has_shown() {
+    let (site, follower) = site_with_a_lone_write();
+    site.stop("f0").unwrap();
+    fs::remove_file(site.file("f0")).unwrap();
+    warns(&site.launch("f0"), "lacks writes that the follower has shown");
+    follower.query("", "SELECT * FROM items").refused(503, "not_ready", "catch up");
+}
+
+#[test]
 fn it_counts_a_setback_once_damage_has_left_no_record_of_its_last_writes() {
     let ruin = |file: &std::path::Path| {
         fs::write(file, vec![0xa5; file.metadata().unwrap().len() as usize]).unwrap();

@@ -1,11 +1,13 @@
-//! A follower whose machine loses power.
+//! A follower whose machine loses power, or whose files are removed.
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use serde_json::json;
 
+use super::Program;
 use super::volume::{Volume, write_back_some};
+use super::wipes::{VALUE, is_error, start_with};
 use crate::harness::{ITEMS, StopOnDrop, eventually, numbers};
 use crate::joining::mark_of;
 use crate::process::Process;
@@ -59,4 +61,23 @@ fn a_follower_shows_nothing_older_and_nothing_torn_after_a_power_cut() {
             assert!(value(&follower) >= shown, "it had shown {shown}");
         }
     });
+}
+
+#[test]
+fn programs_read_no_frozen_state_after_one_of_its_files_is_removed() {
+    for file in ["data.db-shm", "data.db", "log"] {
+        let [first, dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (member, dir) = (start_with(first.path(), "old"), dir.path());
+        let follower = Process::start(dir, &[&format!("--follow={}", member.http.url)]);
+        follower.http.await_health();
+        let mut before = Program::open(dir);
+        assert_eq!(before.ask(VALUE), "old");
+        let path = dir.join(file);
+        eventually("it is gone", || {
+            fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).is_ok()
+        });
+        eventually("the program gets an error", || is_error(&before.ask(VALUE)));
+        member.http.write("UPDATE items SET value = 'new'").ok();
+        eventually("another reads on", || Program::open(dir).ask(VALUE) == "new");
+    }
 }

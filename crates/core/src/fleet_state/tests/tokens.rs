@@ -109,6 +109,24 @@ fn an_advance_closes_a_run_that_only_an_outline_from_its_middle_has_seen_open() 
 }
 
 #[test]
+fn known_issue_a_retirement_does_not_free_a_follower_that_has_shown_a_run_unknown_to_the_fleet() {
+    let [a, mut gone] = fleet();
+    gone.restart(201);
+    (0..50).for_each(|_| _ = gone.write(&[]));
+    let (shown, mut nodes) = (gone.fleet_state.outline(), [a]);
+    let standing =
+        |node: &Node| node.fleet_state.standing(&shown.reach().unwrap(), &shown.runs(), None);
+    retire(&mut nodes, gone.id);
+    seal(&mut nodes);
+    assert_eq!(standing(&nodes[0]), Standing::Behind);
+    while nodes[0].fleet_state.prune_point() < shown.clock() {
+        nodes[0].write(&[]);
+        seal(&mut nodes);
+    }
+    assert_eq!(standing(&nodes[0]), Standing::HasGivenUp);
+}
+
+#[test]
 fn a_fleet_that_has_forgotten_its_old_runs_does_not_take_a_forks_pruned_writes_for_those() {
     let mut nodes = fleet::<3>();
     nodes[1].write(&[]);

@@ -12,6 +12,6 @@
 
 **Cost.** One indexed query for each such row and constraint.
 
-**What remains.** Two owners that an earlier release has admitted stay, and a backup that has both can be restored but not imported. An index that also has an expression [compares as SQLite does](../unique-keys.md#types-with-several-spellings).
+**What remains.** Two owners that an earlier release has admitted stay, and a backup that has both can be restored. [An import refuses it](import_lacks_the_leaders_unique_rules.md) before it writes. An index that also has an expression [compares as SQLite does](../unique-keys.md#types-with-several-spellings).
 
 **Tests.** `no_bytes_of_a_unique_bytea_column_have_two_owners` and `a_unique_blob_column_takes_text_but_not_beside_the_same_bytes`.

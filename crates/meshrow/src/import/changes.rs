@@ -13,6 +13,7 @@ use rusqlite::{Connection, ErrorCode, params_from_iter};
 
 use super::source::{Source, Table, unless_damaged};
 use super::trial::Trial;
+use super::unique::PutOff;
 use super::wide;
 
 /// The values of one column that change in one way.
@@ -43,7 +44,7 @@ pub fn find(
     table: &Table,
     target: &meshrow_schema::Table,
     mut trial: Option<Trial>,
-) -> Result<Vec<Change>> {
+) -> Result<(Vec<Change>, PutOff)> {
     let forms = target.regular_columns();
     let is_required = |it: &&meshrow_schema::Column| {
         it.not_null
@@ -135,7 +136,7 @@ pub fn find(
             let late = wide::late_columns(table, target, &given)?;
             if let Some(trial) = trial.as_ref().filter(|_| !late.is_empty()) {
                 let values = Vec::from_iter((0..columns.len()).map(|at| stored(&at)));
-                trial.pass_through(&wide::first_form(table, target, &values, &late))?;
+                trial.pass_through(&wide::first_form(table, target, &values, &late)?, &values)?;
             }
         }
         if let Some(trial) = &mut trial {
@@ -158,7 +159,7 @@ pub fn find(
             outcome => outcome?,
         };
     }
-    let mut changes = trial.map(Trial::changes).unwrap_or_default();
+    let (mut changes, put_off) = trial.map(Trial::finish).transpose()?.unwrap_or_default();
     for Column { name, changed, .. } in columns {
         for (alters_meaning, (values, first)) in [false, true].into_iter().zip(changed) {
             let description =
@@ -166,7 +167,7 @@ pub fn find(
             changes.extend((values > 0).then_some(Change { alters_meaning, description }));
         }
     }
-    Ok(changes)
+    Ok((changes, put_off))
 }
 
 /// A temporary database in which SQLite itself converts values and compares keys.

@@ -18,7 +18,8 @@ use rusqlite::{Connection, params_from_iter};
 use super::script;
 use super::sender::Sender;
 use super::source::{Source, list};
-use super::trial::{self, Present};
+use super::trial;
+use super::unique::Present;
 
 /// The deletes, by table.
 pub struct Displaced(BTreeMap<String, Vec<Delete>>);

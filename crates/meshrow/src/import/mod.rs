@@ -11,6 +11,7 @@ mod sender;
 mod source;
 mod trial;
 mod twins;
+mod unique;
 mod wide;
 
 use std::collections::HashMap;
@@ -32,7 +33,8 @@ use self::displaced::Displaced;
 use self::records::Filling;
 use self::sender::Sender;
 use self::source::{Batch, Source, State, Table};
-use self::trial::{Present, Trial};
+use self::trial::Trial;
+use self::unique::{Present, PutOff};
 use crate::schema::live_schema;
 use crate::target::{InputFile, Target, is_standard_stream, private_folder};
 use crate::terminal::{remark, say};
@@ -82,7 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         check_empty(&client, &source, &live, args.replace).await?;
         let mut present = rows_with_unique_values(&client, &source, &live).await?;
         displaced.iter().try_for_each(|it| it.take_out_of(&mut present, &live))?;
-        let changes = check_values(&source, &live, &present, args.convert).context("nothing was imported")?;
+        let (changes, mut put_off) = check_values(&source, &live, &present, args.convert).context("nothing was imported")?;
         if args.replace && !args.convert {
             twins::check(&client, &source, &live).await.context("nothing was imported")?;
         }
@@ -115,7 +117,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 // One row may take a unique value that an earlier one gives up, as it did in the trial.
                 sender.keep_order();
             }
-            let copy = source.for_each_batch(table, linearizable, sender.room, async |batch| {
+            let PutOff { rows: last, deletes } = put_off.remove(&table.name).unwrap_or_default();
+            let (room, mut deletes) = (sender.room, deletes.into_iter());
+            let mut send = async |batch, is_last: bool| {
+                if is_last && deletes.len() > 0 {
+                    // A few rows then lose their older forms and get their new ones in one transaction.
+                    sender.finish().await?;
+                    for delete in deletes.by_ref() {
+                        sender.send(delete, 0).await?;
+                    }
+                }
                 let Batch { tuples, params, rows, late, .. } = batch;
                 let (late, updates): (Vec<_>, Vec<_>) = late.into_iter().unzip();
                 let tail = if late.is_empty() { &usual_tail } else { &tail(&late) };
@@ -126,8 +137,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                     sender.send(update, 0).await?;
                 }
                 bar.set_position(before + sender.rows);
-                Ok(())
-            });
+                anyhow::Ok(())
+            };
+            let copy = async {
+                let mut damage = None;
+                for is_last in [false].into_iter().chain((!last.is_empty()).then_some(true)) {
+                    let is_wanted = |at| last.contains(&at) == is_last;
+                    let send = async |batch| send(batch, is_last).await;
+                    damage = source.for_each_batch(table, linearizable, room, is_wanted, send).await?;
+                }
+                anyhow::Ok(damage)
+            };
             let (read, sent) = (copy.await, sender.finish().await);
             copied += sender.rows;
             bar.set_position(copied);
@@ -244,7 +264,7 @@ fn check_backup(path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The fleet's rows of each table that has a unique index, for the file's to be tried beside.
+/// The fleet's rows of each table that compares them, for the file's to be tried beside.
 async fn rows_with_unique_values(
     client: &Client,
     source: &Source,
@@ -252,8 +272,9 @@ async fn rows_with_unique_values(
 ) -> anyhow::Result<HashMap<String, Present>> {
     let mut present = HashMap::new();
     for Table { name, .. } in &source.tables {
-        let has_unique = !trial::unique_indexes(live, name).is_empty();
-        let Some(target) = live.table(name).filter(|_| has_unique) else { continue };
+        let Some(target) = live.table(name).filter(|it| unique::compares_rows(live, it)) else {
+            continue;
+        };
         let sql =
             format!("SELECT {} FROM {}", source::list(&trial::stored_columns(target)), quote(name));
         let mut rows = client.query_with(sql.as_str(), &QueryOptions::linearizable()).await?;
@@ -266,14 +287,14 @@ async fn rows_with_unique_values(
 }
 
 /// Describes the values that will be stored in another form. Without `convert`, each must still
-/// mean what it does in the file.
+/// mean what it does in the file. It also gives each table's rows that must be sent last.
 fn check_values(
     source: &Source,
     live: &Catalog,
     present: &HashMap<String, Present>,
     convert: bool,
-) -> anyhow::Result<Vec<String>> {
-    let mut all = Vec::new();
+) -> anyhow::Result<(Vec<String>, HashMap<String, PutOff>)> {
+    let (mut all, mut put_off) = (Vec::new(), HashMap::new());
     for table in &source.tables {
         let is_view = live.views.iter().any(|it| it.name.eq_ignore_ascii_case(&table.name));
         ensure!(
@@ -291,7 +312,9 @@ fn check_values(
             let trial =
                 Trial::of(table, catalog, target, present.get(&table.name).unwrap_or(&Vec::new()));
             let found = trial.and_then(|trial| changes::find(source, table, target, trial));
-            all.extend(found.with_context(|| format!("table {}", table.name))?);
+            let (changes, last) = found.with_context(|| format!("table {}", table.name))?;
+            all.extend(changes);
+            put_off.insert(table.name.clone(), last);
         }
     }
     let views = objects::changed_views(source, live);
@@ -312,7 +335,7 @@ fn check_values(
         altered.join("\n  ")
     );
     let views = views.iter().map(|name| format!("the comparisons of view {name}"));
-    Ok(all.into_iter().map(|change| change.description).chain(views).collect())
+    Ok((all.into_iter().map(|change| change.description).chain(views).collect(), put_off))
 }
 
 /// The clause that overwrites a row's values in the file's columns, and leaves its others and the `late` ones.

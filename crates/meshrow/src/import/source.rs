@@ -197,12 +197,15 @@ impl Source {
         table: &Table,
         linearizable: Option<&meshrow_schema::Table>,
         room: usize,
+        is_wanted: impl Fn(u64) -> bool,
         mut take: impl AsyncFnMut(Batch) -> Result<()>,
     ) -> Result<Option<String>> {
         let mut statement = self.select(table)?;
         let (mut rows, mut batch) = (statement.query([])?, Batch::default());
+        let mut places = 0..;
         let damage = loop {
             let row = match rows.next() {
+                Ok(Some(_)) if !places.next().is_some_and(&is_wanted) => continue,
                 Ok(Some(row)) => row,
                 Ok(None) => break None,
                 Err(error) if is_damage(&error) => break Some(error.to_string()),
@@ -379,7 +382,7 @@ impl Batch {
             return Ok(None);
         }
         let (mut batch, key) = (Self::default(), wide::key_places(table, target)?);
-        batch.push(wide::first_form(table, target, row, &late).into_iter());
+        batch.push(wide::first_form(table, target, row, &late)?.into_iter());
         for at in late {
             let mut update = Self::default();
             let mut equate =
@@ -391,6 +394,17 @@ impl Batch {
                 .push((table.columns[at].clone(), Statement::new(sql, update.params).expecting(1)));
         }
         Ok(Some(batch))
+    }
+
+    /// Deletes the row that has these values in these columns.
+    pub fn delete(table: &str, key: &[(&str, ValueRef)]) -> Statement {
+        let mut own = Self::default();
+        let tests =
+            Vec::from_iter(key.iter().map(|it| format!("{} = {}", quote(it.0), own.bind(it.1))));
+        Statement::new(
+            format!("DELETE FROM {} WHERE {}", quote(table), tests.join(" AND ")),
+            own.params,
+        )
     }
 
     /// The most that its parameters would take with one more row. A byte may be sent as two digits.

@@ -1,17 +1,16 @@
 //! Tries a file's rows on a private copy of the fleet's table, so that no constraint stops an import halfway.
 
-use anyhow::{Result, anyhow, bail};
-use meshrow_client::api::Value;
+use anyhow::{Context, Result, anyhow, bail};
 use meshrow_client::api::words::count;
 use meshrow_schema::lexer::{Token, tokenize, tokens};
 use meshrow_schema::{Catalog, quote};
-use meshrow_values::{as_sqlite, from_sqlite};
+use meshrow_values::from_sqlite;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, params_from_iter};
 
 use super::changes::{Change, show};
-use super::overwriting;
 use super::source::{Table, list};
+use super::unique::{Present, PutOff, Whole, compares_rows};
 
 pub struct Trial<'t> {
     table: &'t Table,
@@ -19,13 +18,9 @@ pub struct Trial<'t> {
     insert: String,
     clear: String,
     regenerated: Vec<Regenerated>,
-    /// If the table has unique indexes: a copy that keeps all rows, and the statement that adds one.
-    whole: Option<(Connection, String)>,
+    /// If the table [compares its rows](compares_rows).
+    whole: Option<Whole>,
 }
-
-/// The rows that the fleet's table has, in its [stored columns](stored_columns). Beside each are the places and the
-/// real bytes of its texts that are not UTF-8.
-pub type Present = Vec<(Vec<Value>, Vec<(usize, Vec<u8>)>)>;
 
 pub fn stored_columns(target: &meshrow_schema::Table) -> Vec<String> {
     target.columns.iter().filter(|it| it.generated.is_none()).map(|it| it.name.clone()).collect()
@@ -36,13 +31,13 @@ pub fn unique_indexes<'c>(catalog: &'c Catalog, table: &str) -> Vec<&'c str> {
     own.filter(|it| it.is_unique()).map(|it| it.sql.as_str()).collect()
 }
 
-fn insert_into(table: &str, columns: &[String]) -> String {
+pub fn insert_into(table: &str, columns: &[String]) -> String {
     // In a clause that overwrites, a table called `excluded` would hide the new row.
     let marks = vec!["?"; columns.len()].join(", ");
     format!("INSERT INTO {} AS own ({}) VALUES ({marks})", quote(table), list(columns))
 }
 
-fn refusal(values: &[ValueRef], error: &rusqlite::Error) -> anyhow::Error {
+pub fn refusal(values: &[ValueRef], error: &rusqlite::Error) -> anyhow::Error {
     let shown = Vec::from_iter(values.iter().take(8).map(|it| show(&from_sqlite(*it))));
     anyhow!("it would refuse the row ({}): {error}. Correct or delete it", shown.join(", "))
 }
@@ -56,15 +51,14 @@ struct Regenerated {
 }
 
 impl<'t> Trial<'t> {
-    /// Nothing if the table has no rule beyond its columns' types. Only a unique index compares rows,
-    /// so only then do those that are `present` matter.
+    /// Nothing if the table has no rule beyond its columns' types.
     pub fn of(
         table: &'t Table,
         catalog: &Catalog,
         target: &meshrow_schema::Table,
         present: &Present,
     ) -> Result<Option<Self>> {
-        let unique = unique_indexes(catalog, &target.name);
+        let compares = compares_rows(catalog, target);
         let indexes =
             catalog.indexes.iter().filter(|it| it.table.eq_ignore_ascii_case(&target.name));
         let computes = |sql: &&str| {
@@ -74,7 +68,7 @@ impl<'t> Trial<'t> {
         let indexes = Vec::from_iter(indexes.map(|it| it.sql.as_str()).filter(computes));
         let checks = tokenize(&target.sql).iter().filter(|it| it.is("CHECK")).count();
         if indexes.is_empty()
-            && unique.is_empty()
+            && !compares
             && checks == target.regular_columns().len()
             && target.columns.iter().all(|it| it.generated.is_none())
         {
@@ -84,23 +78,7 @@ impl<'t> Trial<'t> {
         ["BEGIN", &target.sql].iter().chain(&indexes).try_for_each(|it| conn.execute_batch(it))?;
         conn.set_prepared_statement_cache_capacity(table.regenerated.len() + 2);
         let mut insert = insert_into(&target.name, &table.columns);
-        let mut whole = None;
-        if !unique.is_empty() {
-            let conn = Connection::open("")?;
-            ["BEGIN", &target.sql]
-                .iter()
-                .chain(&unique)
-                .try_for_each(|it| conn.execute_batch(it))?;
-            let fill = insert_into(&target.name, &stored_columns(target));
-            for (row, texts) in present {
-                let mut values = Vec::from_iter(row.iter().map(|it| as_sqlite(it.as_ref())));
-                texts.iter().for_each(|(at, bytes)| values[*at] = ValueRef::Text(bytes));
-                conn.prepare_cached(&fill)?.execute(params_from_iter(values))?;
-            }
-            let tail =
-                if present.is_empty() { String::new() } else { overwriting(table, target, &[]) };
-            whole = Some((conn, format!("{insert}{tail}")));
-        }
+        let whole = compares.then(|| Whole::of(table, catalog, target, present)).transpose()?;
         if !table.expected.is_empty() {
             insert += &format!(" RETURNING {}", list(&table.expected));
         }
@@ -114,14 +92,13 @@ impl<'t> Trial<'t> {
     }
 
     /// Tries the form that a [wide](super::wide) row has at first, and keeps nothing of it.
-    pub fn pass_through(&self, values: &[ValueRef]) -> Result<()> {
-        let (conn, insert) =
-            self.whole.as_ref().map_or((&self.conn, &self.insert), |it| (&it.0, &it.1));
-        conn.execute_batch("SAVEPOINT passing")?;
-        let outcome = conn.prepare(insert)?.query(params_from_iter(values))?.next().map(drop);
-        conn.execute_batch("ROLLBACK TO passing; RELEASE passing")?;
+    pub fn pass_through(&self, first: &[ValueRef], last: &[ValueRef]) -> Result<()> {
+        let outcome =
+            self.conn.prepare(&self.insert)?.query(params_from_iter(first))?.next().map(drop);
+        self.conn.execute(&self.clear, [])?;
         let why = "a row is too long for one write to a linearizable table, and cannot be written in parts";
-        outcome.map_err(|error| refusal(values, &error).context(why))
+        outcome.map_err(|error| refusal(first, &error)).context(why)?;
+        self.whole.iter().try_for_each(|it| it.pass_through(first, last)).context(why)
     }
 
     /// `row` has the values to store, and then the file's for the columns that the fleet generates.
@@ -134,10 +111,7 @@ impl<'t> Trial<'t> {
         };
         let outcome = insert.query_map(params_from_iter(values), generate)?.next().transpose();
         let generated = outcome.map_err(|error| refusal(values, &error))?;
-        if let Some((whole, insert)) = &self.whole {
-            let outcome = whole.prepare_cached(insert)?.execute(params_from_iter(values));
-            outcome.map_err(|error| refusal(values, &error))?;
-        }
+        self.whole.iter_mut().try_for_each(|it| it.add(values))?;
         let all = self.table.expected.iter().zip(expected).zip(generated.unwrap_or_default());
         for ((name, given), own) in all {
             let given = from_sqlite(*given);
@@ -165,8 +139,9 @@ impl<'t> Trial<'t> {
         Ok(())
     }
 
-    /// The file's generated values that came out otherwise.
-    pub fn changes(self) -> Vec<Change> {
+    /// The file's generated values that came out otherwise, and the rows that must be sent last.
+    pub fn finish(self) -> Result<(Vec<Change>, PutOff)> {
+        let put_off = self.whole.map(Whole::finish).transpose()?.unwrap_or_default();
         let all = self.table.regenerated.iter().zip(self.regenerated);
         let describe = |(name, column): (_, Regenerated)| Change {
             alters_meaning: true,
@@ -177,6 +152,6 @@ impl<'t> Trial<'t> {
                 column.first
             ),
         };
-        all.filter(|it| it.1.changed > 0).map(describe).collect()
+        Ok((all.filter(|it| it.1.changed > 0).map(describe).collect(), put_off))
     }
 }

@@ -4,11 +4,21 @@ use anyhow::{Context, Result, ensure};
 use meshrow_client::api::Value;
 use meshrow_store::MAX_FORWARDED_BYTES;
 use rusqlite::types::ValueRef;
+use rusqlite::{Connection, params_from_iter};
 
 use super::source::Table;
+use super::trial::insert_into;
 
 /// What a write takes besides its columns.
 const OVERHEAD: usize = 512;
+/// A blob up to this size is sent as digits.
+const DIGITS_BYTES: usize = 4 << 10;
+
+/// A short blob is sent as digits, and a column is named up to three times.
+fn size_of_column(table: &Table, row: &[ValueRef], at: usize) -> usize {
+    let bytes = row[at].as_bytes().map_or(8, <[u8]>::len);
+    bytes + bytes.min(DIGITS_BYTES) + 3 * table.columns[at].len() + 2 * size_of::<Value>()
+}
 
 /// The columns, by their places, that the row's insert leaves to an update each. Most rows have none.
 pub fn late_columns(
@@ -16,11 +26,7 @@ pub fn late_columns(
     target: &meshrow_schema::Table,
     row: &[ValueRef],
 ) -> Result<Vec<usize>> {
-    // A short blob is sent as digits, and a column is named up to three times.
-    let size = |at: &usize| {
-        let bytes = row[*at].as_bytes().map_or(8, <[u8]>::len);
-        bytes + bytes.min(4 << 10) + 3 * table.columns[*at].len() + 2 * size_of::<Value>()
-    };
+    let size = |at: &usize| size_of_column(table, row, *at);
     let mut rest = OVERHEAD + (0..row.len()).map(|at| size(&at)).sum::<usize>();
     if !target.is_linearizable() || rest <= MAX_FORWARDED_BYTES {
         return Ok(Vec::new());
@@ -53,13 +59,14 @@ pub fn key_places(table: &Table, target: &meshrow_schema::Table) -> Result<Vec<u
     )
 }
 
-/// The row as it is inserted. A late column is NULL until its update, or as short as may be.
+/// The row as it is inserted. A late column is NULL until its update, or as short as may be. If the table's
+/// checks refuse that, it has as much of its value's start as fits.
 pub fn first_form<'a>(
     table: &Table,
     target: &meshrow_schema::Table,
     row: &[ValueRef<'a>],
     late: &[usize],
-) -> Vec<ValueRef<'a>> {
+) -> Result<Vec<ValueRef<'a>>> {
     let mut first = row.to_vec();
     for &at in late {
         first[at] = match row[at] {
@@ -69,5 +76,24 @@ pub fn first_form<'a>(
             _ => ValueRef::Text(b"{}"),
         };
     }
-    first
+    let conn = Connection::open_in_memory()?;
+    conn.execute_batch(&target.sql)?;
+    let insert = insert_into(&target.name, &table.columns);
+    if conn.execute(&insert, params_from_iter(&first)).is_ok() {
+        return Ok(first);
+    }
+    let used: usize = (0..row.len()).map(|at| size_of_column(table, &first, at)).sum();
+    let share = MAX_FORWARDED_BYTES.saturating_sub(OVERHEAD + used) / late.len();
+    let share = share - (share / 2).min(DIGITS_BYTES);
+    for &at in late {
+        first[at] = match row[at] {
+            ValueRef::Blob(bytes) => ValueRef::Blob(&bytes[..share.min(bytes.len())]),
+            ValueRef::Text(bytes) => {
+                let end = str::from_utf8(bytes).map_or(share, |it| it.floor_char_boundary(share));
+                ValueRef::Text(&bytes[..end.min(bytes.len())])
+            }
+            other => other,
+        };
+    }
+    Ok(first)
 }

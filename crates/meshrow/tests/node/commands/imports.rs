@@ -88,6 +88,64 @@ fn a_fleets_own_file_imports_with_rows_past_the_limit_of_a_write_and_a_view_of_t
 }
 
 #[test]
+fn bytes_with_two_owners_stop_an_import_before_it_writes() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    for (name, columns) in
+        [("t", "v BYTEA PRIMARY KEY, k INT"), ("u", "v BLOB UNIQUE, k INT PRIMARY KEY")]
+    {
+        node.migrate(&format!("CREATE TABLE {name} ({columns}) {LINEARIZABLE}")).ok();
+        let import = |rows: &str| {
+            let first = format!(
+                "CREATE TABLE a_{name} (k INT PRIMARY KEY); INSERT INTO a_{name} VALUES (1);"
+            );
+            let own = format!(
+                "CREATE TABLE {name} (v, k INT PRIMARY KEY); INSERT INTO {name} VALUES {rows};"
+            );
+            desk.put("in.sql", format!("BEGIN TRANSACTION;\n{first}\n{own}\nCOMMIT;\n"));
+            desk.run(&["import", "in.sql", "--replace"])
+        };
+        let refused = |rows| {
+            let error = import(rows).unwrap_err();
+            assert!(error.contains("nothing was imported") && error.contains("UNIQUE"), "{error}");
+        };
+        refused("('abc', 1), (x'616263', 2)");
+        import("('abc', 1), (x'616264', 2)").unwrap();
+        refused("(x'616263', 3)");
+        assert_eq!(current(&node, &format!("SELECT count(*) FROM {name}")), json!([[2]]));
+    }
+}
+
+#[test]
+fn a_backup_replaces_rows_whose_unique_values_have_moved_since() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    node.migrate(&format!(
+        "CREATE TABLE t (k INT PRIMARY KEY, u INT UNIQUE, v TEXT) {LINEARIZABLE}"
+    ))
+    .ok();
+    let numbers = "WITH RECURSIVE n(k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM n WHERE k < 1200)";
+    claim(&node, &format!("{numbers} INSERT INTO t SELECT k, k, 'old' FROM n"));
+    let (all, import) =
+        ("SELECT * FROM t ORDER BY k", || desk.run(&["import", "saved", "--replace"]));
+    let saved = current(&node, all);
+    desk.run(&["backup", "saved"]).unwrap();
+    for moved in ["iif(k < 3, 3 - k, k)", "1201 - k", "k - 1"] {
+        claim(&node, "UPDATE t SET u = NULL");
+        claim(&node, &format!("UPDATE t SET u = {moved}, v = 'new'"));
+        import().expect(moved);
+        assert!(current(&node, all) == saved, "{moved}");
+    }
+    // Neither a row that the file lacks, nor a column that it lacks, is given up for it.
+    claim(&node, "UPDATE t SET k = 0 WHERE k = 1");
+    assert!(import().unwrap_err().contains("nothing was imported"));
+    desk.put("t.csv", "k,u\n2,3\n3,2\n");
+    assert!(
+        desk.run(&["import", "t.csv", "--replace"]).unwrap_err().contains("nothing was imported")
+    );
+}
+
+#[test]
 fn an_empty_field_between_tabs_is_not_guessed_to_be_null() {
     let fleet = TestFleet::up(1, 1);
     let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
@@ -132,18 +190,41 @@ fn an_empty_field_is_not_guessed_in_a_column_of_another_text_type_or_before_an_e
 }
 
 #[test]
-fn known_issue_a_backup_is_refused_for_a_wide_row_with_a_check_or_a_value_just_below_the_limit() {
+fn a_wide_row_imports_though_its_checks_want_long_values() {
     let (source, target) = (TestFleet::up(1, 1), TestFleet::up(1, 1));
     let (node, desk) = (source.n(0), Desk::at(&source.n(0)));
-    let checked = "a TEXT NOT NULL CHECK (length(a) > 2), b TEXT NOT NULL CHECK (length(b) > 2)";
+    let columns = "a TEXT NOT NULL CHECK (a LIKE 'é_%'), b BLOB NOT NULL CHECK (length(b) > 2)";
+    node.migrate(&format!("CREATE TABLE t (id INTEGER PRIMARY KEY, {columns}) {LINEARIZABLE}"))
+        .ok();
+    claim(&node, "INSERT INTO t VALUES (1, 'éé', x'010203'), (2, 'éé', x'010203')");
+    for id in 1..=2 {
+        let [a, b] = [[200_000, 600_000], [150_000, 800_000]][id - 1];
+        claim(
+            &node,
+            &format!("UPDATE t SET a = replace(hex(zeroblob({a})), '0', 'é') WHERE id = {id}"),
+        );
+        claim(&node, &format!("UPDATE t SET b = randomblob({b}) WHERE id = {id}"));
+    }
+    desk.run(&["backup", "own.db"]).unwrap();
+    desk.run(&["import", "own.db", "--url", &target.n(0).url]).unwrap();
+    let all = "SELECT a, hex(b) FROM t ORDER BY id";
+    assert!(current(&target.n(0), all) == current(&node, all));
+}
+
+#[test]
+fn known_issue_a_backup_is_refused_for_a_wide_row_whose_end_is_checked_or_a_value_just_below_the_limit()
+ {
+    let (source, target) = (TestFleet::up(1, 1), TestFleet::up(1, 1));
+    let (node, desk) = (source.n(0), Desk::at(&source.n(0)));
+    let checked = "a TEXT NOT NULL CHECK (a LIKE '%.'), b TEXT NOT NULL CHECK (b LIKE '%.')";
     for (name, columns) in [("checked", checked), ("near", "a TEXT, b TEXT")] {
         node.migrate(&format!(
             "CREATE TABLE {name} (id INTEGER PRIMARY KEY, {columns}) {LINEARIZABLE}"
         ))
         .ok();
     }
-    claim(&node, "INSERT INTO checked VALUES (1, hex(randomblob(300000)), 'abc')");
-    claim(&node, "UPDATE checked SET b = hex(randomblob(300000))");
+    claim(&node, "INSERT INTO checked VALUES (1, hex(randomblob(300000)) || '.', '.')");
+    claim(&node, "UPDATE checked SET b = hex(randomblob(300000)) || '.'");
     claim(&node, "INSERT INTO near VALUES (1, hex(randomblob(524050)), NULL)");
     desk.run(&["backup", "own.db"]).unwrap();
     for table in ["checked", "near"] {

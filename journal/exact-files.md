@@ -8,18 +8,18 @@ MiniJinja spells NULL as `None`, and bytes that are not UTF-8 with U+FFFD. It do
 
 | Option | Why not |
 |---|---|
-| Wrap every filter | `~` has no hook |
-| Give out an object that fails when it is spelt | `== none` would become false, with no error |
+| Give out an object that fails when it is spelt | It equals no constant, so `== none` would become false, with no error |
 | Refuse output with `None` or U+FFFD in it | Real text has those too, and `upper` hides the first |
-| **Render with real values, and then with masks** | Chosen |
+| Render with real values, and then with masks | Built first, and it failed |
+| **Guard each filter and operator that spells a value** | Chosen |
 
-The file always comes from real values. If the template has read such a cell, it runs again with masks that are spelt the same. If one was spelt, it runs a third time with another spelling. A line that differs between those two, and is in the real text, is an error. So a use that prints nothing passes, such as `it.note | lower == "a"`.
+**The masks** stood in for such cells in up to two more renderings, with two spellings. A line that differed between those was an error. But a mask compares otherwise than its cell, so it could change the very line that it was to check. We patched `== none`, then `sort`, then `int`. Each time [a test found another way](bugs/template_still_prints_null.md), such as `min`, or `float` followed by `int`.
 
-A mask equals no constant, so at first `== none` took another branch with masks. That hid a NULL on the same line, or refused a template that printed the word itself. The masked runs now use a copy of the template that says `is none`. Any other comparison can still hide a NULL that the same line spells. So if masks change the text, each column is also masked by itself, and `sort` orders by the real cells. What remains is a line that both compares and spells one column.
+**The guards** leave each cell as it is, and need one rendering. Twelve filters make text, and each is wrapped. It gets a trap in the place of each such cell, since `join(attribute=…)` and `format` use only a part of what they are given. No comparison happens inside those calls, so a trap changes nothing else.
 
-`int` and `float` make 0 of a NULL, with no spelling. For the other mask they give the other kind of 0, which compares the same and prints otherwise.
+We had rejected guards because `~` has no hook. But MiniJinja's tokenizer and parser tell where its operands end, so a checking filter can be written after each, and a checking method before each slice. That interface is called unstable, so an upgrade of the library may need work here. Its new filters would need guards too.
 
-It costs up to two more renderings, and two for each such column if masks change the text.
+**Cost.** A NULL is now refused where it would be spelt, even if that text reaches no file. Two common forms still work. `note | lower == "a"` is false, since the filter gives NULL. `weight | int > 0` takes NULL for 0, since a number that is only compared is never printed.
 
 ## A change of order alone
 
@@ -33,7 +33,7 @@ A subscription tells of cells that change, and a sort key need not be selected.
 | Add each row's place as a column | Built first. In a subquery, SQLite renames columns and converts numbers |
 | **The query as it is, and a companion with each row's place** | Chosen |
 
-The companion is only a signal, and `--once` has none. If a text has U+FFFD, the companion also gives the texts' real bytes, from the same moment. A stream takes 64 queries and 256 KiB, so past half of either some companions are in another, which begins a moment earlier. An order that changes in that moment, and back at once, can then be missed until the next change.
+The companion is only a signal, and `--once` has none. If a text has U+FFFD, the companion also gives the texts' real bytes, from the same moment. A stream takes 64 queries and 256 KiB, so past half of either some companions are in another, which begins a moment earlier. An order that held only at the later moment would then never be taken back, since neither stream sees a change. So if the two streams begin with the same rows in different orders, the command renders again. `an_order_that_lasts_only_while_many_queries_subscribe_does_not_stay_in_the_file` shows it, through a proxy. With that many queries, one that is ordered by `random()` is rendered again for as long as other writes keep coming.
 
 The price is that each result is sent twice, and that no companion is incremental. The node runs it again after each change of its tables, where before it did so only when the result had changed.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Only a value that reached the formatter unchanged was checked.
 
-**Fix.** A template that reads a NULL is rendered again with masks. See [the entry on templates](../exact-files.md).
+**Fix.** Each filter and operator that would spell a NULL has a guard. See [the entry on templates](../exact-files.md).
 
 **Test.** `commands::renderings::a_cell_that_has_no_text_is_never_printed_as_some_other`.

@@ -4,8 +4,10 @@
 
 **How it showed.** A file got `b:None` beside `{% if r.weight > 0 %}`, `| int` or `| sort`, and 0 for `| int`.
 
-**Cause.** A mask compares otherwise than NULL, and `int` failed on it. The check skipped whatever had changed or failed.
+A later test wrote 0 for `(r.weight | float * 100) | int`, and `None` for `| min`, on lines that compared nothing.
 
-**Fix.** [Each column is masked by itself](../exact-files.md#cells-that-have-no-text), and those filters know masks. A line that both compares and spells one column is still missed.
+**Cause.** The check rendered again with masks, which compare and compute otherwise than NULL. It skipped whatever had changed or failed. Masking each column by itself, and teaching three filters about masks, only narrowed that.
 
-**Test.** `commands::renderings::a_null_is_not_printed_beside_…`, and `known_issue_a_null_is_printed_…` for the rest.
+**Fix.** The masks are gone. [Each filter and operator that would spell a NULL has a guard](../exact-files.md#cells-that-have-no-text). That also found that a slice of NULL printed `[]`.
+
+**Tests.** `commands::renderings::a_null_is_not_printed_beside_…` and `no_filter_or_operator_makes_text_or_a_number_of_a_null_…`.

@@ -1,6 +1,7 @@
 //! `meshrow template`
 
 mod files;
+mod guards;
 mod printing;
 mod render;
 mod results;

@@ -18,7 +18,7 @@ pub fn set_up(environment: &mut Environment) {
     environment.add_filter("escape", escape);
     environment.add_filter("e", escape);
     environment.add_filter("tojson", |value: &Value, indent: Option<Value>, options: Kwargs| {
-        let json = textless::unmasked(value, |value| filters::tojson(value, indent, options))?;
+        let json = filters::tojson(value, indent, options)?;
         Ok::<_, Error>(Value::from_safe_string(fit_for_yaml(&json.to_string())))
     });
     // Keys that differ in case are different keys, as they are in SQL.
@@ -32,6 +32,9 @@ pub fn set_up(environment: &mut Environment) {
     ] {
         environment.add_filter(name, move |state: &mut State, given: Rest<ValueOrKwargs>| {
             let mut given = Vec::from_iter(given.0.into_iter().map(ValueOrKwargs::into_value));
+            if given.first().is_some_and(Value::is_none) {
+                return Ok(Value::from(()));
+            }
             let mut options = vec![("case_sensitive".to_owned(), Value::from(true))];
             if let Some(own) = given.pop_if(|it| it.is_kwargs()) {
                 for name in own.try_iter()? {
@@ -39,10 +42,7 @@ pub fn set_up(environment: &mut Environment) {
                 }
             }
             given.push(Kwargs::from_iter(options).into());
-            match name {
-                "sort" => textless::in_real_order(given, |given| filter.call(state, given)),
-                _ => filter.call(state, &given),
-            }
+            filter.call(state, &given)
         });
     }
 }
@@ -71,37 +71,30 @@ pub fn with_real_autoescape(name: &str, source: &str) -> String {
 }
 
 fn escape(state: &mut State, value: &Value) -> Result<Value, Error> {
-    textless::unmasked(value, |value| {
-        let escaped = match state.auto_escape() {
-            _ if value.is_safe() => return Ok(value.clone()),
-            way if *way == ONE_LINE => HtmlEscape(&one_line(value)?).to_string(),
-            AutoEscape::Html => markup(value)?,
-            AutoEscape::Json => json(state, value)?,
-            _ => HtmlEscape(&text(value)?).to_string(),
-        };
-        Ok(Value::from_safe_string(escaped))
-    })
+    let escaped = match state.auto_escape() {
+        _ if value.is_safe() => return Ok(value.clone()),
+        way if *way == ONE_LINE => HtmlEscape(&one_line(value)?).to_string(),
+        AutoEscape::Html => markup(value)?,
+        AutoEscape::Json => json(state, value)?,
+        _ => HtmlEscape(&text(value)?).to_string(),
+    };
+    Ok(Value::from_safe_string(escaped))
 }
 
 fn print(out: &mut Output, state: &mut State, value: &Value) -> Result<(), Error> {
-    textless::unmasked(value, |value| {
-        let text = match state.auto_escape() {
-            _ if value.is_safe() => text(value)?,
-            way if *way == ONE_LINE => one_line(value)?,
-            AutoEscape::Html => markup(value)?.into(),
-            AutoEscape::Json => json(state, value)?.into(),
-            _ => text(value)?,
-        };
-        Ok(out.write_str(&text)?)
-    })
+    let text = match state.auto_escape() {
+        _ if value.is_safe() => text(value)?,
+        way if *way == ONE_LINE => one_line(value)?,
+        AutoEscape::Html => markup(value)?.into(),
+        AutoEscape::Json => json(state, value)?.into(),
+        _ => text(value)?,
+    };
+    Ok(out.write_str(&text)?)
 }
 
 fn text(value: &Value) -> Result<Cow<'_, str>, Error> {
-    match (value.kind(), value.as_bytes()) {
-        (ValueKind::None, _) => Err(invalid(textless::NULL)),
-        (_, Some(bytes)) => str::from_utf8(bytes).map(Cow::from).or(Err(invalid(textless::BINARY))),
-        _ => Ok(value.to_string().into()),
-    }
+    textless::check(value)?;
+    Ok(value.as_bytes().map_or_else(|| value.to_string().into(), String::from_utf8_lossy))
 }
 
 /// A row must not be able to add a line to a configuration.

@@ -9,7 +9,7 @@ use minijinja::value::{Enumerator, Object, Rest, ValueKind};
 use minijinja::{Environment, Error, ErrorKind, UndefinedBehavior, Value};
 use parking_lot::Mutex;
 
-use super::{Job, printing, textless};
+use super::{Job, guards, printing, textless};
 use crate::target::read_text;
 
 pub struct Templates {
@@ -47,17 +47,16 @@ impl Templates {
         textless::set_up(&mut environment);
         let shared = asked.clone();
         environment.add_function("sql", move |sql: &str, params: Rest<Value>| {
-            let params =
-                params.iter().map(|it| textless::unmasked(it, cell)).collect::<Result<_, _>>()?;
+            let params = params.iter().map(cell).collect::<Result<_, _>>()?;
             shared.lock().rows(Statement::with_params(sql, Params::Positional(params)))
         });
         for (job, name) in jobs.iter().zip(&names) {
             let source = read_text(&job.input)?.replace("\r\n", "\n");
             let source = printing::with_real_autoescape(name, &source);
-            environment.add_template_owned(name.clone(), source.clone())?;
-            let for_masks =
-                environment.add_template_owned(masked(name), textless::for_masks(&source));
-            for_masks.or_else(|_| environment.add_template_owned(masked(name), source))?;
+            // A mistake is reported as the template was written.
+            environment.template_from_named_str(name, &source)?;
+            let source = guards::add(&source, environment.syntax())?;
+            environment.add_template_owned(name.clone(), source)?;
         }
         Ok(Self { environment, names, asked })
     }
@@ -66,23 +65,10 @@ impl Templates {
     pub fn render(&self, known: Vec<(Statement, Value)>) -> Attempt {
         *self.asked.lock() = Asked { known, ..Asked::default() };
         let render = |name: &String| self.environment.get_template(name)?.render(());
-        let note = |name| render(name).map(|text| (text, textless::take_read_columns()));
-        let texts: Result<Vec<_>, Error> = self.names.iter().map(note).collect();
-        let used = std::mem::take(&mut self.asked.lock().used);
-        let is_lacking = self.asked.lock().is_lacking;
-        let check = |(name, (text, columns)): (&String, (String, Vec<Value>))| {
-            textless::check(&text, columns, || render(&masked(name)))
-                .with_context(|| format!("in {name}"))?;
-            Ok(text)
-        };
-        let texts = match texts {
-            _ if is_lacking => Ok(None),
-            Ok(texts) => {
-                self.names.iter().zip(texts).map(check).collect::<anyhow::Result<_>>().map(Some)
-            }
-            Err(error) => Err(self.explain(error)),
-        };
-        *self.asked.lock() = Asked::default();
+        let texts: Result<Vec<_>, Error> = self.names.iter().map(render).collect();
+        let Asked { used, is_lacking, .. } = std::mem::take(&mut *self.asked.lock());
+        let texts =
+            if is_lacking { Ok(None) } else { texts.map(Some).map_err(|it| self.explain(it)) };
         Attempt { used, texts }
     }
 
@@ -91,7 +77,7 @@ impl Templates {
         let line = || {
             let template = self.environment.get_template(error.name()?).ok()?;
             let line = template.source().lines().nth(error.line()?.checked_sub(1)?)?;
-            Some(format!("{:.200}", line.trim()))
+            Some(format!("{:.200}", guards::remove(line).trim()))
         };
         match line().filter(|_| error.kind() == ErrorKind::UndefinedError) {
             Some(line) => {
@@ -100,11 +86,6 @@ impl Templates {
             None => error.into(),
         }
     }
-}
-
-/// The name of a template's form [for masks](textless::for_masks).
-fn masked(name: &str) -> String {
-    format!("masked\0{name}")
 }
 
 impl Asked {
@@ -172,10 +153,7 @@ impl Object for Row {
     }
 
     fn get_value_by_str(self: &Arc<Self>, key: &str) -> Option<Value> {
-        self.columns
-            .iter()
-            .position(|it| it.as_str() == Some(key))
-            .map(|at| textless::masked(&self.columns[at], &self.cells[at]))
+        self.columns.iter().position(|it| it.as_str() == Some(key)).map(|at| self.cells[at].clone())
     }
 
     fn enumerate(self: &Arc<Self>) -> Enumerator {

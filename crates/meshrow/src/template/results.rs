@@ -41,6 +41,8 @@ pub struct Results {
     doubted: Vec<(Statement, usize)>,
     /// One, unless the queries and their companions are too much for a stream.
     subscriptions: Vec<Subscription>,
+    /// A companion in another stream began with another order than its query, so it would not tell of a return to that.
+    is_unsure: bool,
     /// The last results. Freeing them takes a while, so that waits until the files are written.
     spent: Vec<(Statement, Value)>,
     /// Covers the last results, so that another node behind the same address gives no older ones.
@@ -50,7 +52,16 @@ pub struct Results {
 impl Results {
     pub fn new(client: Client, follows: bool) -> Self {
         let (queries, doubted, subscriptions, spent) = Default::default();
-        Self { client, queries, follows, doubted, subscriptions, spent, token: None }
+        Self {
+            client,
+            queries,
+            follows,
+            doubted,
+            subscriptions,
+            is_unsure: false,
+            spent,
+            token: None,
+        }
     }
 
     /// Each template's text, as of now. A query's parameters may come from another's rows, so it can
@@ -117,12 +128,16 @@ impl Results {
                 subscriptions.push(subscription);
                 results.splice(..0, first);
             }
+            let is_one_moment = subscriptions.iter().all(|it| it.token() == self.token.as_deref());
+            self.is_unsure = false;
             let mut beside = results.split_off(self.queries.len()).into_iter();
             let (mut known, mut is_complete) = (Vec::new(), true);
             for ((query, companion), (columns, mut rows)) in
                 self.queries.iter().zip(companions).zip(results)
             {
                 let beside = companion.and_then(|_| beside.next());
+                self.is_unsure |= !is_one_moment
+                    && beside.as_ref().is_some_and(|it| is_reordered(&rows, it, columns.len()));
                 let cells = rows.iter_mut().flat_map(|row| &mut row.1);
                 let doubted = Vec::from_iter(
                     cells.filter(|it| it.as_str().is_some_and(|it| it.contains('\u{fffd}'))),
@@ -217,6 +232,9 @@ impl Results {
     /// Resolves once a result may have changed, which includes losing sight of it.
     pub async fn changed(&mut self) {
         self.spent.clear();
+        if std::mem::take(&mut self.is_unsure) {
+            return;
+        }
         if self.subscriptions.is_empty() {
             return std::future::pending().await;
         }
@@ -237,6 +255,24 @@ fn streams(all: &[Statement], together: usize) -> Vec<&[Statement]> {
     }
     streams.extend(Some(&all[start..]).filter(|it| !it.is_empty()));
     streams
+}
+
+/// Whether a companion has the same rows in another order. If they differ otherwise, one of the two streams tells of it.
+fn is_reordered(rows: &[(u64, Vec<Cell>)], companion: &Whole, width: usize) -> bool {
+    // A subquery may convert numbers.
+    let spell = |cell: &Cell| match cell {
+        Cell::Integer(it) => Cell::Real(*it as f64).to_string(),
+        other => other.to_string(),
+    };
+    let spelt = |rows: &[(u64, Vec<Cell>)], first| {
+        let row =
+            |it: &(u64, Vec<Cell>)| Vec::from_iter(it.1.iter().skip(first).take(width).map(spell));
+        Vec::from_iter(rows.iter().map(row))
+    };
+    let mut both = [spelt(rows, 0), spelt(&companion.1, 1)];
+    let differs = both[0] != both[1];
+    both.iter_mut().for_each(|it| it.sort());
+    differs && both[0] == both[1]
 }
 
 /// Gives each of the `doubted` cells that is not UTF-8 its real bytes, which are among the `texts`.

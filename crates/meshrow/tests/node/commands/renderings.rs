@@ -1,12 +1,17 @@
 //! A template's file has the rows' exact bytes, or is not written.
 
+use std::io::{BufRead, BufReader};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use axum::http::Uri;
+use futures_util::{StreamExt, stream};
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use rustix::process::Signal;
+use tokio::sync::mpsc;
 
 use super::Desk;
-use crate::harness::{StopOnDrop, TestFleet, eventually};
+use crate::harness::{Http, StopOnDrop, TestFleet, eventually};
 
 /// The file that `body` gives, with `it` as a row whose column `v` has the SQL `value`.
 fn render(desk: &Desk, file: &str, value: &str, body: &str) -> Result<String, String> {
@@ -331,8 +336,98 @@ fn a_null_is_not_printed_beside_a_comparison_after_a_sort_or_as_a_number() {
 }
 
 #[test]
-fn known_issue_a_null_is_printed_if_its_line_also_depends_on_comparing_it() {
+fn no_filter_or_operator_makes_text_or_a_number_of_a_null_whatever_else_its_line_does() {
     let fleet = TestFleet::up(1, 1);
-    let body = "{{ 'a:' ~ it.v }}{% if it.v > 0 %} check{% endif %}";
-    assert_eq!(render(&Desk::at(&fleet.n(0)), "out", "NULL", body).unwrap(), "a:None");
+    let desk = Desk::at(&fleet.n(0));
+    let filters = "abs capitalize e first float format indent int join last length lines lower max min pprint \
+                   replace('o','a') replace('o','a',1) reverse round safe split string sum title trim upper";
+    let direct = filters.split(' ').map(|it| format!("it.v | {it}"));
+    let by_name = filters.split(' ').filter(|it| !it.contains('('));
+    let mapped = by_name.map(|it| format!("[it.v] | map('{it}') | join"));
+    let ways = [
+        "'a:' ~ it.v",
+        "it.v~it.w",
+        "'a' ~ 1 ~\n(it.v if true else 'b') ~ 'c'",
+        "['a' ~ it.v, 1][0] if it.v in [none] else ''",
+        "'a' ~ [it.v] | first + 'b'",
+        "'a' ~ it",
+        "it",
+        "it.v[:3]",
+        "it.v | string | length",
+        "(it.v | float * 100) | int",
+        "it.v | float | round | int",
+        "'%.2f' | format(it.v | float)",
+        "'%s' | format(it.v)",
+        "'%s' | safe | format(it.v)",
+        "'%(v)s' | format(it)",
+        "'%(v)s' | format(v=it.v)",
+        "'%s' % it.v",
+        "'a' | replace('a', it.v)",
+        "'p' ~ [80, it.v] | min",
+        "[it] | join(attribute='v')",
+    ];
+    for way in direct.chain(mapped).chain(ways.map(String::from)) {
+        let body = format!("{{{{ {way} }}}}{{% if it.v > 0 %}} check{{% endif %}}");
+        let error = render(&desk, "out", "7 AS w, NULL", &body).expect_err(&way);
+        assert!(!error.contains("syntax"), "{way}: {error}");
+    }
+    for (body, text) in [
+        ("{{ [it, it] | join(',', attribute='w') }} {{ '%(w)s' | format(it) }}", "7,7 7"),
+        ("{{ it.v | int(5) }} {{ it.v | float == 0 }} {{ 'f' | int(0, 16) }}", "5 True 15"),
+        ("{{ it.v | trim or 'empty' }} {{ it.v is startingwith 'N' }}", "empty False"),
+        ("{{ 'aa' | replace('a', 'b', 1) }} {{ 'aa' | replace('a', 'b') }}", "ba bb"),
+        (
+            "{{ 'a'~it.w*2~-it.w~('b' if false)~'abc'[1:][:1]~{'k':'~'}['k']~'cd'[::-1] }}",
+            "a14-7b~dc",
+        ),
+        ("{{ 'a' ~ it.w if it.w is odd else it.v }}{{ 'a' ~ it.w == 'a7' }}", "a7True"),
+        ("{% for c in 'a' ~ it.w if c != 'a' %}{{ c }}{% endfor %} ~ {# ~ #}[:]", "7 ~ [:]"),
+        ("{% raw %}{{ a ~ b[:1] }}{% endraw %}{{ 'é' ~ it.w -}} ", "{{ a ~ b[:1] }}é7"),
+    ] {
+        assert_eq!(render(&desk, "out", "7 AS w, NULL", body).expect(body), text);
+    }
+    let error = render(&desk, "out", "1", "{{ 'a' ~ it.w[:1] }}").unwrap_err();
+    assert!(error.contains("{{ 'a' ~ it.w[:1] }}"), "{error}");
+}
+
+/// The last query's companion is in a stream of its own, which begins first. A proxy swaps two rows just while the
+/// queries' stream begins. It hides that from the other stream, as a node does that takes both writes in one step.
+#[test]
+fn an_order_that_lasts_only_while_many_queries_subscribe_does_not_stay_in_the_file() {
+    let (fleet, runtime) = (TestFleet::up(1, 1), tokio::runtime::Runtime::new().unwrap());
+    let (node, has_swapped) = (fleet.n(0), Arc::new(AtomicBool::new(false)));
+    node.write("INSERT INTO items VALUES (1, 1), (2, 2)").ok();
+    let (url, swapped) = (node.url.clone(), has_swapped.clone());
+    let relay = move |uri: Uri, body: String, lines: mpsc::UnboundedSender<String>| {
+        let node = Http::new(&url);
+        let swaps = body.contains("\"SELECT id FROM items") && !swapped.swap(true, Relaxed);
+        let swap = || swaps.then(|| node.write("UPDATE items SET value = 3 - value").ok());
+        swap();
+        let request = node.agent.post(format!("{url}{uri}")).content_type("application/json");
+        let reply = BufReader::new(request.send(&body).unwrap().into_body().into_reader());
+        for line in reply.lines().map_while(Result::ok).filter(|it| !it.contains("\"change\"")) {
+            if line.starts_with(r#"{"eoq""#) {
+                swap();
+            }
+            if lines.send(line + "\n").is_err() {
+                return;
+            }
+        }
+    };
+    let proxy = axum::Router::new().fallback(async move |uri: Uri, body: String| {
+        let (sender, mut lines) = mpsc::unbounded_channel();
+        std::thread::spawn(move || relay(uri, body, sender));
+        let lines = stream::poll_fn(move |it| lines.poll_recv(it)).map(std::io::Result::Ok);
+        axum::body::Body::from_stream(lines)
+    });
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let desk = Desk::at(&Http::new(&format!("http://{}", listener.local_addr().unwrap())));
+    runtime.spawn(axum::serve(listener, proxy).into_future());
+
+    let others = "{% for it in range(32) %}{% set _ = sql('SELECT ?', it) %}{% endfor %}";
+    let last = "{{ sql('SELECT id FROM items ORDER BY value') | join(attribute='id') }}";
+    desk.put("in", format!("{others}{last}"));
+    let _template = desk.start(&["template", "in:out:cat out >> seen"]);
+    desk.await_words("seen", "2112");
+    assert!(has_swapped.load(Relaxed));
 }

@@ -8,10 +8,16 @@
 
 **Fix.** Where the translator gives no type, the column takes the one that the normaliser has traced to it. That reads all of SQLite's dialect.
 
-**Still open.** An independent test, run by a model, then found that `greatest` and `least` still compare such times as text. And `unify` gives the view's type to every branch, so a real text column beside it is compared as times or UUIDs.
-
 **Test.** `a_computed_time_has_its_type_in_a_view_that_only_sqlite_can_read` in `crates/meshrow/tests/postgres/meanings.rs`.
 
 **Times among other text.** We first left out a column such as `ifnull(at, 'never')`, so on the port noon was before `2027-01-05T06:00:00Z` there, though not over HTTP. Such a column now keeps the type of its times, through subqueries too. A comparison reads as a time whatever is spelt like one, on both sides. `times_among_other_text_in_a_view_compare_as_times` shows it.
 
-**Limit.** Booleans are left out, since the normaliser takes any number for one. `CASE`, `coalesce`, `greatest` or a `UNION` around a mixed column gives plain text, so that is still open. We passed the type through those for a while. An independent test, run by a model, then showed a real `TEXT` column in another branch being compared as UUIDs, so that a `DELETE` took three rows for one. That was undone.
+**Through choices.** `CASE`, `coalesce`, `greatest` or a `UNION` around such a column gave plain text. We first passed the type to every branch. An independent test, run by a model, then showed a real `TEXT` column in another branch being compared as UUIDs, so that a `DELETE` took three rows for one. That was undone, though the first branch still gave its type to the others.
+
+A choice now keeps the type only if each other branch is a constant, a parameter or such a column too. Beside plain text, nothing tells which value came from where. So a comparison with anything that may be spelt like a time gets `0A000`, until a cast says what is meant. `greatest`, `least` and `IN` follow the same rule.
+
+**Cost.** Such a mix cannot be joined to a text column without `::text`.
+
+**Tests.** `greatest_compares_a_views_times_among_text_as_times` and `a_views_times_are_not_compared_once_they_are_mixed_with_a_text_column`.
+
+**Limit.** Booleans are left out, since the normaliser takes any number for one.

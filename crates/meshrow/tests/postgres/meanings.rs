@@ -179,8 +179,24 @@ async fn times_among_other_text_in_a_view_compare_as_times() {
         ("t IN ('2027-01-05T08:00+01', 'never')", "dead,new"),
         ("t = 'never'", "new"),
         ("(host, t) IN (('dead', '2027-01-05T07:00Z'), ('new', 'never'))", "dead,new"),
+        ("'2027-01-05T07:00Z' IN (t, nullif(t, 'never'))", "dead"),
+        ("CASE host WHEN 'new' THEN 'x' ELSE t END < '2027-01-05T08:00Z'", "dead"),
+        ("CASE WHEN host <> 'new' THEN t ELSE 'x' END < '2027-01-05T08:00Z'", "dead"),
+        (
+            "coalesce(NULL, nullif(t, 'never'), '2027-01-05T07:30Z') < '2027-01-05T08:00Z'",
+            "dead,new",
+        ),
+        ("greatest(t, '2027-01-05T06:00Z') = t AND t < '2027-01-05T08:00Z'", "dead"),
+        ("least('2027-01-05T08:00Z', t) = t", "dead"),
+        ("greatest('2027-01-05T06:00Z', t) < '2027-01-05T08:00Z'", "dead"),
+        ("coalesce(t, host) = 'never'", "new"),
     ] {
-        for source in ["v", "(SELECT host, max(t) AS t FROM v GROUP BY host) q"] {
+        for source in [
+            "v",
+            "(SELECT host, max(t) AS t FROM v GROUP BY host) q",
+            "(SELECT 'x' AS host, 'x' AS t UNION SELECT * FROM v) q",
+            "(SELECT * FROM v UNION SELECT * FROM v) q",
+        ] {
             let sql = format!("SELECT host FROM {source} WHERE {condition} ORDER BY host");
             assert_eq!(text(&client, &sql).await, hosts, "{sql}");
         }
@@ -188,6 +204,30 @@ async fn times_among_other_text_in_a_view_compare_as_times() {
     for (sign, value) in [("<", "2027-01-05T08:00Z"), ("=", "never")] {
         let found = client.query(&format!("SELECT 1 FROM v WHERE t {sign} $1"), &[&value]).await;
         assert_eq!(found.unwrap().len(), 1, "{value}");
+    }
+}
+
+#[tokio::test]
+async fn a_views_times_are_not_compared_once_they_are_mixed_with_a_text_column() {
+    let (_cluster, client) = start().await;
+    let view = "SET meshrow.dialect = sqlite;
+        CREATE VIEW v AS SELECT host, ifnull(max(at), 'never') AS t FROM beats GROUP BY host; RESET ALL";
+    client.batch_execute(view).await.unwrap();
+    for rest in [
+        "v WHERE coalesce(t, host) < '2027-01-05T08:00Z'",
+        "v WHERE CASE WHEN host <> 'new' THEN host ELSE t END = '2027-01-05T07:00Z'",
+        "v WHERE greatest(host, t) = 'x'",
+        "v WHERE '2027-01-05T07:00Z' IN (host, t)",
+        "(SELECT host FROM beats UNION SELECT t FROM v) q WHERE host < '2027-01-05T08:00Z'",
+    ] {
+        let error = client.batch_execute(&format!("SELECT 1 FROM {rest}")).await.expect_err(rest);
+        assert!(format!("{error:?}").contains("mix of plain text"), "{rest}: {error:?}");
+    }
+    for (condition, hosts) in [
+        ("coalesce(t, host)::timestamptz < '2027-01-05T08:00Z'", "dead"),
+        ("coalesce(t, host)::text < '2027-01-05'", ""),
+    ] {
+        assert_eq!(text(&client, &format!("SELECT host FROM v WHERE {condition}")).await, hosts);
     }
 }
 

@@ -258,7 +258,7 @@ fn known_issue_that_a_failing_condition_which_postgresql_moves_into_a_union_is_a
 }
 
 #[test]
-fn known_issue_that_greatest_compares_a_views_times_among_text_as_text() {
+fn greatest_compares_a_views_times_among_text_as_times() {
     let (_cluster, mut client) = start();
     for sql in [
         "CREATE TABLE beats (host text PRIMARY KEY, at timestamptz)",
@@ -271,7 +271,7 @@ fn known_issue_that_greatest_compares_a_views_times_among_text_as_text() {
     }
     const EARLY: &str =
         "SELECT count(*) FROM seen WHERE greatest(at, '2027-01-05T06:00Z') < '2027-01-05T08:00Z'";
-    check(&mut client, &[(EARLY, "1")]);
+    check(&mut client, &[(EARLY, "0")]);
 }
 
 #[test]

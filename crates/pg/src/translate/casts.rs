@@ -8,6 +8,7 @@ use sqlparser::ast::{CharacterLength, DataType};
 
 use super::padding::Padding;
 use super::term::{Kind, Origin, Term};
+use super::untyped::Among;
 use super::{Result, Translator, rejected, unsupported};
 use crate::catalog::ARRAY_INPUT;
 use crate::error::state;
@@ -116,11 +117,11 @@ impl Translator<'_> {
     /// Brings terms to their common type.
     pub(super) fn unify(&mut self, terms: Vec<Term>) -> Result<Vec<Term>> {
         let kind = common_kind(terms.iter().map(|term| term.kind))?;
-        let padding = Padding::of_choice(&terms);
+        let (padding, among) = (Padding::of_choice(&terms), Among::of_choice(&terms, kind));
         let terms = terms.into_iter().map(|term| self.as_choice(term, kind, padding));
         let terms = terms.collect::<Result<Vec<_>>>()?;
         let is_whole = terms.iter().all(|term| term.is_whole);
-        Ok(terms.into_iter().map(|term| term.whole_if(is_whole)).collect())
+        Ok(terms.into_iter().map(|term| Term { is_whole, among, ..term }).collect())
     }
 
     pub(super) fn convert(&mut self, term: Term, to: Type, context: Context) -> Result<Term> {
@@ -248,7 +249,9 @@ impl Translator<'_> {
             (Type::Text, [length]) => Term::new(format!("substr({}, 1, {length})", term.sql), kind),
             _ => rounded(term, &sizes),
         };
-        Ok(term.padded(Padding::of(&usual_spelling(&target.to_string()))))
+        // The cast says how a mix of times and plain text is to compare.
+        let among = term.among.filter(|it| matches!(it, Among::Exactly(_)));
+        Ok(Term { among, ..term }.padded(Padding::of(&usual_spelling(&target.to_string()))))
     }
 }
 

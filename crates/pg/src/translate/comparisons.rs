@@ -163,7 +163,7 @@ impl Translator<'_> {
     }
 
     fn is_in_list(&mut self, mut subject: Term, mut items: Vec<Term>) -> Result<Term> {
-        self.read_alike(&mut subject, &mut items)?;
+        self.read_list_alike(&mut subject, Vec::from_iter(&mut items))?;
         items.iter().try_for_each(|item| self.check_same_arrays(&subject, item))?;
         // PostgreSQL may then read the subject as another type for each item.
         let is_mixed = items.iter().any(|item| item.kind != items[0].kind)
@@ -223,7 +223,7 @@ impl Translator<'_> {
         rows.iter().try_for_each(|row| check_width(row.len(), rows[0].len()))?;
         if let Some((subjects, others)) = rows.split_first_mut().filter(|_| is_compared) {
             for (at, subject) in subjects.iter_mut().enumerate() {
-                self.read_alike(subject, others.iter_mut().map(|row| &mut row[at]))?;
+                self.read_list_alike(subject, others.iter_mut().map(|row| &mut row[at]).collect())?;
             }
         }
         let kind = |at: usize| common_kind(rows.iter().map(|row| row[at].kind));
@@ -237,6 +237,9 @@ impl Translator<'_> {
         }
         let padding = |at: usize| Padding::of_choice(rows.iter().map(|row| &row[at]));
         let paddings = Vec::from_iter((0..first.len()).map(padding));
+        let among =
+            |at: usize| untyped::Among::of_choice(rows.iter().map(|row| &row[at]), kinds[at]);
+        let amongs = Vec::from_iter((0..first.len()).map(among));
         let unified = |row: Vec<Term>| {
             let unified = |(at, term): (usize, Term)| {
                 let term = match is_compared {
@@ -246,7 +249,7 @@ impl Translator<'_> {
                     }
                     false => term.with_spaces(),
                 };
-                self.coerce_to_kind(term, kinds[at])
+                Ok(Term { among: amongs[at], ..self.coerce_to_kind(term, kinds[at])? })
             };
             row.into_iter().enumerate().map(unified).collect()
         };

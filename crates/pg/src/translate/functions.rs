@@ -279,7 +279,10 @@ impl Translator<'_> {
     }
 
     /// Unlike SQLite's `max` and `min`, `greatest` and `least` skip NULL.
-    fn choice(&mut self, name: &str, arguments: Vec<Term>) -> Result<Term> {
+    fn choice(&mut self, name: &str, mut arguments: Vec<Term>) -> Result<Term> {
+        if name != "coalesce" {
+            self.read_all_alike(Vec::from_iter(&mut arguments))?;
+        }
         let terms = self.unify(arguments)?;
         if name == "coalesce" {
             return Ok(terms[0].chosen_by(format!("coalesce({}, NULL)", list(&terms, plain))));

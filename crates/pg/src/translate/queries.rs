@@ -15,6 +15,7 @@ use super::planning::Results;
 use super::scope::{Column, Scope, WithQuery, columns_of, renamed};
 use super::sets::{Sets, set_call};
 use super::term::{Kind, Origin, Term, list};
+use super::untyped::Among;
 use super::{Result, Translator, clauses, folded, refuse_any, rejected, unsupported};
 use crate::error::state;
 use crate::types::Type;
@@ -239,7 +240,8 @@ impl Translator<'_> {
         for (one, other) in left.columns.iter_mut().zip(&mut right.columns) {
             let kind = common_kind([one.term.kind, other.term.kind])?;
             let padding = Padding::of_choice([&one.term, &other.term]);
-            one.term = self.as_choice(one.term.clone(), kind, padding)?;
+            let among = Among::of_choice([&one.term, &other.term], kind);
+            one.term = Term { among, ..self.as_choice(one.term.clone(), kind, padding)? };
             other.term = self.as_choice(other.term.clone(), kind, padding)?;
             one.term.not_null &= other.term.not_null;
             one.term.is_whole &= other.term.is_whole;

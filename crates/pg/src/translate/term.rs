@@ -5,6 +5,7 @@ use meshrow_schema::quote_text;
 
 use super::padding::Padding;
 use super::spellings::Index;
+use super::untyped::Among;
 use crate::types::Type;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,8 +53,8 @@ pub(super) struct Term {
     pub padding: Padding,
     /// As a `numeric` it has no fraction, since it comes from integers alone and from no division.
     pub is_whole: bool,
-    /// It has no type, but some of its values are times or UUIDs of this one.
-    pub among: Option<Type>,
+    /// It has no type, but some of its values are times or UUIDs.
+    pub among: Option<Among>,
 }
 
 impl Kind {

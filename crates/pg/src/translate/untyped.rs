@@ -3,28 +3,71 @@
 //! To SQLite no number equals a text, so the string is also read as a number where it meets one.
 
 use super::term::{Kind, Origin, Term};
-use super::{Result, Translator};
+use super::{Result, Translator, unsupported};
 use crate::types::Type;
+
+/// The times or UUIDs that a term has among other text.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Among {
+    /// Whatever is spelt like a value of this type is one.
+    Exactly(Type),
+    /// Some values come from plain text, which must compare as it is spelt, and nothing tells which.
+    Beside(Type),
+}
+
+impl Among {
+    /// That of a term of this `kind` which has a value of any one of these.
+    pub fn of_choice<'t>(
+        terms: impl IntoIterator<Item = &'t Term> + Clone,
+        kind: Kind,
+    ) -> Option<Self> {
+        let first = terms.clone().into_iter().find_map(|it| it.among)?;
+        let fits = |it: &Term| it.among == Some(first) || is_fixed(it) || !may_be_text(it.kind);
+        let is_exact = terms.into_iter().all(fits);
+        may_be_text(kind).then_some(if is_exact { first } else { Self::Beside(first.kind()) })
+    }
+
+    fn kind(self) -> Type {
+        let (Self::Exactly(kind) | Self::Beside(kind)) = self;
+        kind
+    }
+
+    /// Whether `value` is text that may be spelt like one of these.
+    fn may_meet(self, value: &Term) -> bool {
+        let is_valid = |text: &str| meshrow_values::normalise(&text.into(), self.kind()).is_ok();
+        matches!(value.kind, Kind::Unknown | Kind::Known(Type::Text))
+            && value.text().is_none_or(is_valid)
+            && value.sql != "NULL"
+    }
+}
+
+fn may_be_text(kind: Kind) -> bool {
+    matches!(kind, Kind::Any | Kind::Unknown | Kind::Known(Type::Text))
+}
+
+fn is_fixed(term: &Term) -> bool {
+    matches!(term.origin, Origin::Constant(_) | Origin::Parameter(_))
+}
+
+fn inexact<T>() -> Result<T> {
+    unsupported("comparing a mix of plain text and a view's times or UUIDs, without a cast,")
+}
 
 impl Translator<'_> {
     /// Where a `column` has times or UUIDs among other text, it reads as such whatever is spelt like one,
     /// both in that column and in the text that it is compared with.
-    pub(super) fn read_alike<'t>(
+    fn read_alike<'t>(
         &mut self,
         column: &mut Term,
         values: impl IntoIterator<Item = &'t mut Term>,
     ) -> Result<()> {
         // The schema's own rules convert the constants of a view.
-        let Some(kind) = column.among.filter(|_| !self.is_stored) else { return Ok(()) };
-        let read = |it: &Term| format!("pg_regular_if_valid({}, {})", it.sql, kind.oid());
-        let is_given = |it: &&mut Term| {
-            matches!(it.kind, Kind::Unknown | Kind::Known(Type::Text))
-                && it
-                    .text()
-                    .is_none_or(|text| meshrow_values::normalise(&text.into(), kind).is_ok())
-                && it.sql != "NULL"
-        };
-        for value in values.into_iter().filter(is_given) {
+        let Some(among) = column.among.filter(|_| !self.is_stored) else { return Ok(()) };
+        let read = |it: &Term| format!("pg_regular_if_valid({}, {})", it.sql, among.kind().oid());
+        for value in values.into_iter().filter(|it| among.may_meet(it)) {
+            if [Some(among), value.among].iter().any(|it| matches!(it, Some(Among::Beside(_)))) {
+                return inexact();
+            }
             *value = self.coerce(value.clone(), Type::Text)?;
             value.sql = read(value);
             if value.text().is_some() {
@@ -34,6 +77,30 @@ impl Translator<'_> {
                 column.sql = read(column);
             }
         }
+        Ok(())
+    }
+
+    /// For a `subject` that is compared with each of the `items`.
+    pub(super) fn read_list_alike<'t>(
+        &mut self,
+        subject: &'t mut Term,
+        mut items: Vec<&'t mut Term>,
+    ) -> Result<()> {
+        if subject.among.is_some() {
+            return self.read_alike(subject, items);
+        }
+        items.push(subject);
+        self.read_all_alike(items)
+    }
+
+    /// For terms that may all be compared with each other.
+    pub(super) fn read_all_alike(&mut self, mut terms: Vec<&mut Term>) -> Result<()> {
+        let among = Among::of_choice(terms.iter().map(|it| &**it), Kind::Any);
+        let Some(at) = terms.iter().position(|it| it.among.is_some()) else { return Ok(()) };
+        let column = terms.remove(at);
+        column.among = among;
+        self.read_alike(column, terms.iter_mut().map(|it| &mut **it))?;
+        terms.into_iter().chain([column]).for_each(|it| it.among = among);
         Ok(())
     }
 

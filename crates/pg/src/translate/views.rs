@@ -16,6 +16,7 @@ use super::scope::{Column, columns_of};
 use super::sources::{column_type, marked, needs_mark, stored};
 use super::spellings::Index;
 use super::term::{Kind, Origin};
+use super::untyped::Among;
 use super::{Result, Stop, Translator, parser, unsupported};
 use crate::error::Error;
 use crate::schema::{Schema, ViewColumn};
@@ -125,7 +126,7 @@ impl<'a> Translator<'a> {
             };
             if matches!(term.kind, Kind::Any | Kind::Known(Type::Text)) {
                 let among = self.schema.stored.normaliser().type_among(name, at);
-                term.among = among.filter(|&it| it != Type::Bool);
+                term.among = among.filter(|&it| it != Type::Bool).map(Among::Exactly);
             }
             if let Origin::Irregular { indexed: true, index, .. } = &mut term.origin {
                 *index = view.and_then(|view| self.index_behind(view, &it.name));

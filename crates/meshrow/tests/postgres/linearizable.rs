@@ -114,3 +114,36 @@ async fn a_block_may_look_at_the_members_before_it_claims_and_is_told_if_it_join
         assert_ne!(state::<()>(Err(refusal)), "40001");
     }
 }
+
+async fn look_and_claim(
+    client: &Client,
+    look: &str,
+    meanwhile: impl Future,
+) -> Result<(), tokio_postgres::Error> {
+    send(client, "SET meshrow.dialect = sqlite").await;
+    send(client, "BEGIN ISOLATION LEVEL SERIALIZABLE").await;
+    send(client, look).await;
+    let written = client.batch_execute("UPDATE users SET n = n + 1").await;
+    meanwhile.await;
+    written.and(client.batch_execute("COMMIT").await)
+}
+
+#[tokio::test]
+async fn a_block_that_reads_sqlites_schema_and_claims_conflicts_only_with_a_schema_change() {
+    let (_cluster, a, b) = start().await;
+    let looks = ["SELECT * FROM sqlite_schema", "SELECT * FROM pragma_index_list('users')"];
+    for (client, look) in [&a, &b].into_iter().flat_map(|client| looks.map(|it| (client, it))) {
+        look_and_claim(client, look, async {}).await.expect(look);
+    }
+    let change = async {
+        send(&b, "CREATE TABLE later (k int PRIMARY KEY)").await;
+    };
+    assert_eq!(state(look_and_claim(&a, looks[0], change).await), "40001");
+}
+
+#[tokio::test]
+async fn known_issue_that_a_block_which_joins_sqlites_schema_to_a_table_and_claims_conflicts() {
+    let (_cluster, a, _) = start().await;
+    let look = "SELECT sql FROM sqlite_schema, users";
+    assert_eq!(state(look_and_claim(&a, look, async {}).await), "40001");
+}

@@ -7,6 +7,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use meshrow_schema::lexer::{Token, tokens};
+use meshrow_store::MEMBERS_TABLE;
+
 use super::Session;
 use super::locks::Check;
 use super::prepare::Source;
@@ -52,6 +55,21 @@ impl Lookups {
             self.note(version, check);
         }
     }
+}
+
+/// Whether the word may lead to SQLite's account of the schema.
+pub(super) fn names_schema(token: &Token) -> bool {
+    let name = token.unquoted().to_ascii_lowercase();
+    name.starts_with("sqlite_") || name.starts_with("pragma") || token.is("INDEXED")
+}
+
+/// Whether a query reads that account and no rows. Its result differs from node to node, and in the leader's copy.
+pub(super) fn is_lookup(read: &Prepared) -> bool {
+    let names_members = |it: Token| it.unquoted().eq_ignore_ascii_case(MEMBERS_TABLE);
+    read.reads.is_empty()
+        && read.views.is_empty()
+        && tokens(&read.sql).any(|it| names_schema(&it))
+        && !tokens(&read.sql).any(names_members)
 }
 
 impl Session {

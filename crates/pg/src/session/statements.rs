@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::lease::Lease;
 use super::locks::Check;
+use super::lookups::is_lookup;
 use super::{Outcome, Session, Tag, doom};
 use crate::error::Result;
 use crate::prepared::Prepared;
@@ -53,9 +54,16 @@ impl Session {
         layout: Layout,
     ) -> Result<Outcome> {
         self.await_rows(&[prepared], false).await?;
+        let check = self.transaction.as_ref().and_then(|it| it.check_for(prepared));
+        // After DDL it can claim nothing, and its reads are kept for `ROLLBACK TO` to judge.
+        let has_ddl = self.transaction.as_ref().is_some_and(|it| it.schema().is_some());
+        let is_lookup = check.is_some() && !has_ddl && is_lookup(prepared);
+        if is_lookup {
+            Box::pin(self.note_lookup()).await?;
+        }
         if let Some(transaction) = &mut self.transaction {
             transaction.has_looked = true;
-            let check = transaction.check_for(prepared);
+            let check = check.filter(|_| !is_lookup);
             if transaction.affects(prepared) {
                 return Box::pin(self.read_own_changes(prepared, values, layout, check)).await;
             }

@@ -13,14 +13,14 @@ use std::time::SystemTime;
 
 use meshrow_node::WriteOptions;
 use meshrow_node::block_in_place;
-use meshrow_schema::lexer::{Token, tokenize};
+use meshrow_schema::lexer::tokenize;
 use meshrow_schema::{Catalog, Change, Draft};
 use meshrow_store::{ChangedKeys, Line, Moment, Rehearsal, Seen, Step, Touch, budget};
 
 use super::cursors::Cursors;
 use super::lease::Lease;
 use super::locks::{Check, Held, Locks};
-use super::lookups::Lookups;
+use super::lookups::{Lookups, names_schema};
 use super::sources::Sources;
 use crate::error::{Result, fail};
 use crate::prepared::Prepared;
@@ -548,10 +548,6 @@ impl Transaction {
 fn means_the_same(step: &Step, catalog: &Catalog) -> bool {
     let Step::Line(line, _) = step else { return true };
     let tokens = tokenize(&line.statement.sql);
-    let reads_schema = |token: &Token| {
-        let name = token.unquoted().to_ascii_lowercase();
-        name.starts_with("sqlite_") || name.starts_with("pragma") || token.is("INDEXED")
-    };
     let named = line.made_for.as_ref().map(|schema| schema.catalog().named_in(&tokens));
-    !tokens.iter().any(reads_schema) && named == Some(catalog.named_in(&tokens))
+    !tokens.iter().any(names_schema) && named == Some(catalog.named_in(&tokens))
 }

@@ -19,12 +19,12 @@ use rusqlite::{Connection, Error, Result, ffi};
 pub const MEMBERS_TABLE: &str = "meshrow_members";
 const COLUMNS: &CStr = meshrow_schema::MEMBERS_COLUMNS;
 
-/// In the order of their names.
 /// Why a statement fails [`without_own_view`].
 pub(crate) const OWN_VIEW: &str = "a write to a linearizable table runs on the leader, so it cannot \
     read self, alive or rtt_ms of meshrow_members: query them first, with no other table, and pass \
     the values";
 
+/// In the order of their names.
 static ROWS: LazyLock<RwLock<Arc<[MemberRow]>>> = LazyLock::new(RwLock::default);
 
 thread_local! {

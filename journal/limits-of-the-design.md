@@ -35,9 +35,9 @@ In one of them, a promise demands the very act that is wrong in the other. Where
 We had said that the node cannot see its reader's buffer. On the node's own machine that was wrong, and [it now looks](bugs/slow_reader_is_told_it_is_current.md). Three cases remain.
 
 **The reader stops after a line was written.** In one history it reads the line at once, and in the other a minute later. They are equal up to the write. The first demands a boundary without `behind`,
-and bytes that were sent cannot be changed. The node goes on writing such lines until it has seen a change wait. That has no fixed bound, and 0.9 s was seen. On a busy stream they can be [many seconds of work](bugs/steady_slow_reader_is_told_current_again.md), and this proof does not show that there must be so many.
+and bytes that were sent cannot be changed. The node goes on writing such lines until it has seen a change wait. That has no fixed bound, and 0.9 s was seen. On a busy stream they can be [many seconds of work](bugs/steady_slow_reader_is_told_current_again.md). A new reader's ration keeps them few, but one that has kept up has earned more.
 
-**The reader stops while the stream is idle.** Unread heartbeats never count, so the first boundaries after the next change have no `behind`. The node could count them, so this has no proof.
+**The reader stops while the stream is idle.** Unread heartbeats never count, so the first boundaries after the next change have no `behind`. The node could count them, at the price of a question to the kernel for each idle subscriber. That is not built, since a reader that stops after its last heartbeat is the first case again.
 
 **The lines wait out of sight,** in a proxy, in the reader's library or on another machine. A reader that has applied them takes bytes from the node just as one that has only stored them.
 Only a reply from the reader would differ, and a stream of HTTP has none. In both cases the reader can tell by `sent`.

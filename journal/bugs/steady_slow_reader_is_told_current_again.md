@@ -12,5 +12,6 @@
 
 **Tests.** `a_steadily_slow_client_is_not_flooded_again` and `a_client_that_has_recovered_gets_every_boundary_again` in `crates/live/src/unread.rs`.
 
-**Still open.** The first flood, before the node has seen that the reader is slow, remains. At 1,700 transactions a second, its last rows were 9.5 s old when they were read.
-A ration from the start would shorten it, and would merge the first steps of fast readers too. We have not tried that. `known_issue_that_a_slow_reader_is_told_that_it_is_current` shows such first lines.
+**The first flood,** before the node had seen that the reader was slow, remained at first. At 1,700 transactions a second, its last rows were 9.5 s old when they were read. A new reader now has a ration of 8. In a model of these rules, with 1,000 transactions a second and 50 ms for each boundary, at most 22 boundaries then wait, against 147. A fast reader loses 94 of its first boundaries to merged steps. `a_client_that_is_slow_from_the_start_is_never_flooded` and `a_fast_client_soon_gets_every_boundary` show both.
+
+**Still open.** A reader that has kept up, and then stops, has a ration to match. `known_issue_that_a_slow_reader_is_told_that_it_is_current` shows such lines.

@@ -102,7 +102,7 @@ impl Listener {
     /// Lets it see whether its client keeps up. One that does not gets fewer and larger steps, and
     /// `behind` counts the time for which it has left lines unread.
     pub fn watch_client(&mut self, gauge: Gauge) {
-        self.unread.gauge = Some(gauge);
+        self.unread.watch(gauge);
     }
 
     pub fn id(&self) -> Id {

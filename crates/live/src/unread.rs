@@ -13,6 +13,8 @@ const RARE_LOOK: Duration = Duration::from_secs(1);
 const SLOW: Duration = Duration::from_millis(100);
 /// It then counts as slow until it has kept up for this long.
 const RECOVERY: Duration = Duration::from_millis(500);
+/// A new client's ration of boundaries. Those that it gets before it is seen to be slow cannot tell it so.
+const FIRST_RATION: u32 = 8;
 /// The age of an unread line is kept to about one part in this many.
 const PRECISION: u32 = 16;
 
@@ -29,7 +31,7 @@ pub type Gauge = Box<dyn Fn() -> Flow + Send + Sync>;
 
 #[derive(Default)]
 pub struct Unread {
-    pub gauge: Option<Gauge>,
+    gauge: Option<Gauge>,
     /// Counts of bytes that the client has yet to reach, each with a moment by which they were written.
     marks: VecDeque<(u64, Instant)>,
     /// Whether rows or changes were written after the last look.
@@ -37,13 +39,18 @@ pub struct Unread {
     looked: Option<Instant>,
     was_slow: Option<Instant>,
     lag: Duration,
-    /// How many boundaries a client that was ever slow may get from one look to the next.
+    /// How many boundaries a client may get from one look to the next, if it is watched.
     ration: Option<u32>,
     /// How many of those it has had.
     spent: u32,
 }
 
 impl Unread {
+    /// The client has yet to show how fast it reads, so it has a ration from the start.
+    pub fn watch(&mut self, gauge: Gauge) {
+        (self.gauge, self.ration) = (Some(gauge), Some(FIRST_RATION));
+    }
+
     pub fn note_news(&mut self) {
         self.has_news = true;
     }
@@ -119,15 +126,20 @@ mod tests {
     use super::*;
 
     /// Offers a boundary of one byte each millisecond for a minute, to a client that `reads` so many
-    /// in that millisecond. Gives the connection at each look of the last 40 s.
+    /// in that millisecond. Gives the connection at each look after the first 20 s.
     fn looks(reads: impl Fn(u64) -> u64) -> Vec<Flow> {
+        looks_after(20_000, reads)
+    }
+
+    fn looks_after(start_ms: u64, reads: impl Fn(u64) -> u64) -> Vec<Flow> {
         let (flow, seen) = (Arc::new(Mutex::new(Flow::default())), Arc::new(Mutex::new(vec![])));
         let (watched, noted) = (flow.clone(), seen.clone());
         let gauge = move || {
             noted.lock().push(*watched.lock());
             *watched.lock()
         };
-        let mut unread = Unread { gauge: Some(Box::new(gauge)), ..Unread::default() };
+        let mut unread = Unread::default();
+        unread.watch(Box::new(gauge));
         let began = Instant::now();
         for ms in 0..60_000 {
             unread.look_at(began + Duration::from_millis(ms));
@@ -138,7 +150,7 @@ mod tests {
                 (*written, *waiting) = (*written + 1, *waiting + 1);
             }
             *waiting = waiting.saturating_sub(reads(ms));
-            if ms == 20_000 {
+            if ms == start_ms {
                 seen.lock().clear();
             }
         }
@@ -155,6 +167,19 @@ mod tests {
     fn a_steadily_slow_client_is_not_flooded_again() {
         let most = looks(|ms| (ms % 50 == 0).into()).iter().map(|it| it.waiting).max().unwrap();
         assert!(most < 20, "{most} boundaries waited");
+    }
+
+    #[test]
+    fn a_client_that_is_slow_from_the_start_is_never_flooded() {
+        let looks = looks_after(0, |ms| (ms % 50 == 0).into());
+        let most = looks.iter().map(|it| it.waiting).max().unwrap();
+        assert!(most < 30, "{most} boundaries waited");
+    }
+
+    #[test]
+    fn a_fast_client_soon_gets_every_boundary() {
+        let written = looks_after(0, |_| 100).last().unwrap().written;
+        assert!(written > 59_800, "{written} boundaries");
     }
 
     #[test]

@@ -33,7 +33,17 @@ Suppose that some node uses the index at a position in the history, and another 
 - **Lag.** It stays before that position until it has the index. That stops it from applying its peers' writes. The attempt chose this.
 - **Differ.** It applies writes and answers, with the old plan. Meshrow chooses this, since no schema change may stop reads or the applying of writes.
 
-A second decree only moves the position. To spare every node the choice, it would have to wait for every member, so that one absent node would keep the index from the whole fleet. The other way out is an order that no plan affects, which means sorting the rows of every query that has no full `ORDER BY`. We have not tried that: it would make `LIMIT 1` read every row that matches.
+A second decree only moves the position. To spare every node the choice, it would have to wait for every member, so that one absent node would keep the index from the whole fleet. The other way out is an order that no plan affects, which means sorting the rows of every query that has no full `ORDER BY`.
+
+We measured that by hand in SQLite 3.40, on 1M rows with an index on `zone`, and did not build it. These are the milliseconds of `SELECT id FROM t WHERE zone > ? LIMIT 1`, the median of three:
+
+| Rows that match | As today | By the index, sorted by key | Scanning in key order |
+|---|---|---|---|
+| Half | 0.009 | 52 | 0.006 |
+| One in 1,000 | 0.005 | 0.16 | 0.3 |
+| None | 0.005 | Not run | 53 |
+
+Either plan makes some such query thousands of times slower, for good, to close a gap that lasts for one build.
 
 ## Tests
 

@@ -210,6 +210,17 @@ fn jdbc_reads_the_same_rows_columns_and_keys_as_from_postgresql() {
     assert_eq!(own, real);
 }
 
+#[test]
+#[ignore = "needs a JDK and pgJDBC"]
+fn known_issue_that_jdbc_cannot_update_a_row_through_its_result_set() {
+    let cluster = Cluster::empty(1, &[]);
+    let url = cluster.url("n0");
+    let (user, place) = url.trim_start_matches("postgresql://").split_once('@').unwrap();
+    let url = format!("jdbc:postgresql://{place}?user={user}");
+    let said = succeed("java", &["-cp", "/usr/share/java/postgresql.jar", "UpdateRow.java", &url]);
+    assert_eq!(said, "42601 old");
+}
+
 #[tokio::test]
 #[ignore = "needs Knex"]
 async fn knex_migrates_and_queries_once_it_has_the_manuals_tables() {

@@ -173,8 +173,8 @@ impl Engine {
     /// What holders of leases and janitors go by. Ask several times a second while there are any.
     pub fn outlook(&mut self, now: Now) -> Outlook {
         let staleness = self.behind_voters(now);
-        let outlook =
-            duty::outlook(&mut self.node, (&self.liveness, &self.admissions), now, staleness);
+        let predecessors = |node: &_| self.admissions.predecessors(node, now.steady);
+        let outlook = duty::outlook(&mut self.node, &self.liveness, predecessors, now, staleness);
         self.settle(now.steady);
         outlook
     }

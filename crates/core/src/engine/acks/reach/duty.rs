@@ -3,9 +3,8 @@
 use super::liveness::{Liveness, can_tell};
 use crate::consensus::majority;
 use crate::engine::Now;
-use crate::engine::admin::admissions::Admissions;
 use crate::engine::node::Node;
-use crate::ids::{Micros, SECOND};
+use crate::ids::{MemberId, Micros, SECOND};
 use crate::lease::{Duty, Outlook};
 use crate::overlay::Conduct;
 
@@ -14,9 +13,11 @@ const LOCAL_JANITORS: usize = 2;
 /// Neighbours ping each second. Some peers go on seeming to serve for longer than this after a cut.
 const SILENCE: Micros = 2 * SECOND;
 
+/// `predecessors` gives the members whose place a waiting candidate would take, each with when that last asked.
 pub fn outlook(
     node: &mut Node,
-    (liveness, admissions): (&Liveness, &Admissions),
+    liveness: &Liveness,
+    predecessors: impl FnOnce(&Node) -> Vec<(MemberId, Micros)>,
     Now { steady: now, wall }: Now,
     staleness: Option<Micros>,
 ) -> Outlook {
@@ -41,7 +42,7 @@ pub fn outlook(
         turn: turn as u32,
         silent: (liveness.silences())
             // Without most voters the successor is not admitted, and no silence can be proved.
-            .chain(if has_voters { Vec::new() } else { admissions.predecessors(node, now) })
+            .chain(if has_voters { Vec::new() } else { predecessors(node) })
             .chain(replaced)
             .collect(),
         members: node.durable.unretired().map(|it| it.0).collect(),

@@ -61,6 +61,20 @@ The runs of 0.6.0 came between the others. The link needs only a few seconds for
 
 **Do 897 empty nodes now join three seeds, and does the fleet return from a boot now that all voters must?** The rig guesses at the limit of the seeds' link, and has a fifth of the joiners, so only real machines can say. No load runs, so twelve nodes can share each machine of eight cores. That takes 75 machines, and two for the driver.
 
+**Both do.** Commit f5893fee ran once, as a release build, for 80 core-hours. The seeds had 795 MB, and shared their machine with nine joiners.
+
+| Seconds | The limit | The first | Half | 90% | The last |
+|---|---|---|---|---|---|
+| 897 join | About 10: one copy over the seeds' link | 18 | 85 | 97 | 124 |
+| All boot: ready | Opening the file, about 1, and two round trips | 2.6 | 5.9 | 6.7 | 13.4 |
+| All boot: fresh | | 6.9 | 8.1 | 9.9 | 13.7 |
+
+All 900 then had the same digest, and none had logged an error while it joined.
+
+- **Joining** took 109 s on 0.6.0, and had not ended after 300 s in [the last run](nine-hundred-again.md#forming-the-fleet). Each is one run on other hosts, and those had eight nodes to a machine.
+- **The joiners waited for the seeds' link.** That machine sent 70 to 100 MB a second for 80 s, in 10,000 to 17,000 packets, and was 55 to 77% busy. That is about eight copies side by side, so the chains all ended together. Serving one chain first would be far quicker. In the last run the link carried only 20 MB a second, and we cannot say how much of that was the jam and how much the host.
+- **The boot** had a lease on each node, no load and no linearizable table, so no node waited for saved claims. The median node had sent 3.2 MB when it was fresh, where the target is 2. The busiest had sent 213. We did not trace why the last were last.
+
 ## What it costs
 
 - A lossy path that carries only the live lane is found lossy up to a few seconds later.
@@ -73,4 +87,4 @@ The runs of 0.6.0 came between the others. The link needs only a few seconds for
 - Far bulk gives way to any queue that comes and goes, and regrows slowly. So while small frames fill the seeds' link, the first chains are slow.
 - Each busy far bulk connection still sounds fifty times a second, however slow it is.
 - A node that calls a witness in another region is taken by it for a neighbour, and may become one of its detours.
-- The run on 900 nodes has not been repeated. We did not trace why its last of fifty joiners took 50 s.
+- We did not trace why the last of fifty joiners took 50 s under load.

@@ -72,6 +72,16 @@ Two seeds failed for faults of our own new checks. In one, the old voters had be
 
 A sound way is for voters to remember, in memory, which machine's runs of each other they have last heard. A copy must ask both of the others before it votes, so either can then vouch that there was none. That needs new messages and an id in the mark, and was not built.
 
+Three cheaper proofs fail on paper:
+
+| The proof | Why it fails |
+|---|---|
+| The survivor's promise is one that the restarted voter knows, so no copy has raised it | The survivor raises it itself when it tries to close the term. And a late question of the dead run can cover a copy's ballot |
+| The survivor has run since before this disk's last run ended, and has heard no other run | That last run may itself have come after the copy, and never have recovered. The mark does not say whether it had |
+| The survivor's fleet state has no start of another run | Nothing makes a copy's start reach both of the others before it votes. That rule could be added, and would need no memory |
+
+`known_issue_of_three_voters_one_that_restarts_beside_a_dead_one_stops_claims` shows the stop.
+
 **A leader's crash** still pauses the farthest client for over 3 s about once in forty. The floor is 1.5 s of silence and five round trips, and we found no step to remove.
 
 ## What it costs

@@ -114,6 +114,11 @@ impl World {
         kept
     }
 
+    /// Leaves the host's marks as 0.6.0 writes them, with no word of saved bundles.
+    pub fn forget_custody(&mut self, host: Host) {
+        self.machines[host].custodies.clear();
+    }
+
     /// The number that the last claim has taken, as this host's disk has it.
     pub fn last_claim_on(&self, host: Host) -> i64 {
         number(&self.disk(host).tables)

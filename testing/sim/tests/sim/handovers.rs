@@ -521,3 +521,39 @@ fn voters_may_boot_in_turn_beside_a_dead_one_as_soon_as_the_last_is_healthy() ->
     }
     Ok(())
 }
+
+#[test]
+fn claims_go_on_while_voters_are_upgraded_in_turn_beside_a_dead_one() {
+    for size in [4, 5] {
+        play(size, |world| {
+            let (first, others) = in_term(world)?;
+            world.kill(others[0]);
+            for host in others[1..].iter().copied().chain([first]) {
+                world.kill(host);
+                world.forget_custody(host);
+                world.start(host)?;
+                world.until("healthy", |world| world.is_healthy(host))?;
+                claims_resume(world, first)?;
+            }
+            Ok(())
+        });
+    }
+}
+
+/// None can show that it has all that it saved, and the dead voter may have acknowledged a claim.
+#[test]
+fn known_issue_an_upgrade_with_a_stop_beside_a_dead_voter_stops_claims_until_it_is_retired() {
+    play(5, |world| {
+        let (first, others) = in_term(world)?;
+        let (dead, running) = (world.disk(others[0]).member, [&others[1..], &[first]].concat());
+        world.hosts().for_each(|host| world.kill(host));
+        for host in &running {
+            world.forget_custody(*host);
+            world.boot(*host);
+        }
+        world.run(20 * SECOND)?;
+        assert_eq!(time_claim(world, first)?, None);
+        world.must_retire(first, dead)?;
+        claims_resume(world, first)
+    });
+}

@@ -130,7 +130,7 @@ On seven real processes it only moves the limit. These are single runs, with eve
 | 0.6 s | No answer in 60 s | 18.6 s |
 | 1 s | No answer in 60 s | The same. Without a linearizable table it took 24 s |
 
-**That last case is open,** and is not traced. A real decree takes over 20 syncs' time, against the four that closers allow each other. It has no test.
+That last case had [another cause](bugs/slow_disks_pass_no_decree.md).
 
 ## The simulation
 

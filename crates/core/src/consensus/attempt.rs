@@ -77,7 +77,7 @@ pub(super) struct Attempt {
     forced: bool,
     /// Until then a forced attempt that is outbid bids again without another survey.
     rebid_until: Micros,
-    /// What a large decree adds to a phase.
+    /// What a large decree or slow disks add to a phase.
     pub delay: Micros,
     /// When a voter was last known to be saving a vote.
     pub saving_at: Micros,

@@ -21,6 +21,7 @@ mod large_proposal;
 mod message;
 mod moved;
 mod outbox;
+mod pace;
 mod quorum_round;
 mod refusal;
 mod requests;
@@ -50,6 +51,7 @@ use barrier::Barrier;
 use doubt::Run;
 use message::{Answer, Ballot, Question};
 use outbox::Outbox;
+use pace::Pace;
 use requests::Request;
 use voter::Voter;
 
@@ -99,6 +101,9 @@ pub struct Consensus {
     rest_until: Micros,
     /// The nonce of a rival proposer's latest question, and until when this node backs off for it.
     rival: (u64, Micros),
+    pace: Pace,
+    /// On slow disks a seal is always due, so it backs off for a first ballot too, until this time.
+    seal_after: Micros,
     /// When to finish the value that our voter accepted.
     finish_at: Option<Micros>,
     /// When each voter last answered, and whether it had recovered.
@@ -137,6 +142,8 @@ impl Consensus {
             blocked: false,
             rest_until: 0,
             rival: (0, 0),
+            pace: Pace::default(),
+            seal_after: 0,
             finish_at: None,
             heard: BTreeMap::new(),
             saving_at: None,
@@ -298,8 +305,9 @@ impl Consensus {
         self.published = number;
     }
 
-    pub fn on_vote_saved(&mut self) {
+    pub fn on_vote_saved(&mut self, now: Micros) {
         self.voter.on_saved(&mut self.out);
+        self.pace.note(now, self.voter.saves());
     }
 
     pub fn tick(&mut self, now: Micros, fleet_state: &FleetState) {
@@ -321,6 +329,7 @@ impl Consensus {
             let Some(message) = self.out.to_self.pop_front() else { break };
             self.receive(now, self.out.me, message);
         }
+        self.pace.note(now, self.voter.saves());
     }
 
     /// When to call [`Consensus::tick`] next. It may be in the past.
@@ -402,9 +411,16 @@ impl Consensus {
     /// tens of seconds. Nobody backs off for a first ballot, or a busy proposer would win every
     /// slot.
     fn note_rival(&mut self, now: Micros, from: MemberId, question: &Question) {
-        let is_contested = question.ballot.round > 1 && question.ballot >= self.voter.vote.promised;
-        if is_contested && from != self.out.me && question.nonce != self.rival.0 {
-            self.rival = (question.nonce, now + GIVE_WAY + self.out.rng.u64(..GIVE_WAY / 2));
+        let leads = question.ballot >= self.voter.vote.promised && question.ballot.round > 0;
+        if !leads || from == self.out.me || question.nonce == self.rival.0 {
+            return;
+        }
+        let slack = self.pace.slack(now);
+        if question.ballot.round > 1 {
+            let wait = GIVE_WAY + slack + self.out.rng.u64(..GIVE_WAY / 2);
+            self.rival = (question.nonce, now + wait);
+        } else if slack > 0 {
+            (self.rival.0, self.seal_after) = (question.nonce, now + slack);
         }
     }
 
@@ -424,7 +440,9 @@ impl Consensus {
         let wanted = match self.requests.front() {
             None => self.finish_at?,
             Some(request) if holds_large && !request.forced => self.finish_at.unwrap_or(0),
-            Some(Request { decree: Decree::Seal(_), .. }) => self.out.large_proposal.expected_until,
+            Some(Request { decree: Decree::Seal(_), .. }) => {
+                self.out.large_proposal.expected_until.max(self.seal_after)
+            }
             Some(_) => 0,
         };
         Some(wanted.max(self.rest_until).max(if self.is_forcing() { 0 } else { self.rival.1 }))
@@ -435,7 +453,7 @@ impl Consensus {
         let vote = &self.voter.vote;
         let holds_value = vote.slot == self.slot && vote.accepted.is_some();
         if holds_value && self.finish_at.is_none() {
-            let quiet = ORPHAN + self.out.large_proposal.delay();
+            let quiet = ORPHAN + self.out.large_proposal.delay() + self.pace.slack(now);
             self.finish_at = Some(now + quiet + self.out.rng.u64(..quiet));
         }
         let forcing = self.is_forcing();
@@ -481,7 +499,7 @@ impl Consensus {
         let Some(attempt) = &mut self.attempt else { return };
         let own = self.requests.front().map(|request| &request.decree);
         // A phase may have to wait for the copies of the one before.
-        attempt.delay = 3 * self.out.large_proposal.delay();
+        attempt.delay = 3 * self.out.large_proposal.delay() + self.pace.slack(now);
         attempt.saving_at = self.saving_at.unwrap_or(0);
         match attempt.step(now, own, fleet_state, &mut self.out) {
             Progress::Waiting => return,
@@ -500,7 +518,7 @@ impl Consensus {
                 }
                 self.blocked = !fleet_state.can_publish(self.slot, &decree);
                 self.out.push(Output::Publish { number: self.slot, decree });
-                self.rest_until = now + ORPHAN;
+                self.rest_until = now + ORPHAN + self.pace.slack(now);
             }
             Progress::Failed(highest) => {
                 self.highest = self.highest.max(highest);

@@ -124,7 +124,10 @@ impl Consensus {
         if self.requests.len() >= MAX_REQUESTS {
             return self.out.push(Output::Done { request: id, result: Err(Refusal::Busy) });
         }
-        let expires = began.saturating_add(timeout);
+        // No client waits for these, and a new attempt would need the same slow disks again.
+        let is_chore = matches!(decree, Decree::Seal(_) | Decree::Term(_));
+        let slack = if is_chore { 2 * self.pace.slack(began) } else { 0 };
+        let expires = began.saturating_add(timeout).saturating_add(slack);
         let request = Request {
             id,
             decree,
@@ -160,8 +163,9 @@ impl Consensus {
     ) {
         self.heard.retain(|id, (at, _)| voters.contains(id) && now < *at + RECENT);
         if let Some(saving_at) = self.saving_at.max(self.publishing_at).filter(|_| !self.blocked) {
+            let until = saving_at + AFTER_SAVING + self.pace.slack(now);
             for it in &mut self.requests {
-                it.expires = it.expires.max(it.latest_expiry.min(saving_at + AFTER_SAVING));
+                it.expires = it.expires.max(it.latest_expiry.min(until));
             }
             self.barriers.iter_mut().for_each(|it| it.extend(saving_at + AFTER_SAVING));
         }

@@ -181,7 +181,7 @@ impl Fleet {
                     }
                     Event::Saved(by, vote) if by == *run => {
                         disk.vote = Some(vote);
-                        consensus.on_vote_saved();
+                        consensus.on_vote_saved(now);
                     }
                     Event::Saved(..) => {}
                 }

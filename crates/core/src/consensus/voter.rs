@@ -148,6 +148,11 @@ impl Voter {
         self.release(out);
     }
 
+    /// How many saves have been asked for, and how many are done.
+    pub fn saves(&self) -> (u64, u64) {
+        (self.saves_asked, self.saves_done)
+    }
+
     /// Whether answers wait for the disk.
     pub fn is_saving(&self) -> bool {
         self.saves_done < self.saves_asked

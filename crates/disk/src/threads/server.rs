@@ -1,6 +1,7 @@
 //! A thread for the engine's disk work that need not wait for the writer: serving pulls, staging
 //! fragments and saving votes.
 
+use std::collections::VecDeque;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -35,6 +36,7 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
     let mut staging = Staging::new(dir.scratch());
     let mut previews = Previews::new(run.link());
     let (mut waiting, mut next_look) = (Vec::new(), Instant::now());
+    let mut taken = VecDeque::new();
     loop {
         if Instant::now() >= next_look {
             next_look = Instant::now() + LOOK_EVERY;
@@ -42,7 +44,7 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
             previews.tend();
             look_for_room(context, &mut staging, &mut waiting);
         }
-        let errand = match errands.recv_timeout(LOOK_EVERY) {
+        let errand = match taken.pop_front().map_or_else(|| errands.recv_timeout(LOOK_EVERY), Ok) {
             Err(RecvTimeoutError::Timeout) => continue,
             errand => errand.unwrap_or(Errand::Stop),
         };
@@ -71,11 +73,13 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
             Errand::Discard(id) => staging.discard(id),
             Errand::Preview(from, txn) => previews.add(from, txn),
             Errand::SaveVote(member, vote) => {
+                taken.extend(errands.try_iter());
+                let (vote, count) = latest_vote(vote, &mut taken);
                 let step = shared.shown.mark.lock().move_for(&vote);
                 match vote::save(dir, member, &vote, step) {
                     Ok(()) => {
                         shared.shown.mark.lock().note_vote(&vote);
-                        shared.emit(origin, Event::VoteSaved);
+                        (0..count).for_each(|_| shared.emit(origin, Event::VoteSaved));
                     }
                     Err(error) => shared.fail(origin, error),
                 }
@@ -83,6 +87,18 @@ pub fn run(context: &Context, errands: Receiver<Errand>) {
             Errand::Stop => return shared.stats.lock().unstaged = None,
         }
     }
+}
+
+/// Takes the later votes out of `errands`, and gives the last with the number that it stands for. Each replaces the one
+/// before, so a slow disk need not fall ever further behind.
+fn latest_vote(mut vote: Vote, errands: &mut VecDeque<Errand>) -> (Vote, usize) {
+    let before = errands.len();
+    errands.retain_mut(|errand| {
+        let Errand::SaveVote(_, later) = errand else { return true };
+        vote = std::mem::take(later);
+        false
+    });
+    (vote, 1 + before - errands.len())
 }
 
 /// The engine fetches a transaction again as soon as it hears that its fragments were lost. So for
@@ -113,4 +129,28 @@ fn serve(shared: &Shared, log: &Reader, wants: &[Want], budget_bytes: usize) -> 
         remaining_bytes: pulled.remaining,
         snapshot_bytes: shared.stats.lock().db_bytes,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use meshrow_core::replica::trust::DiskTrust;
+
+    use super::*;
+
+    #[test]
+    fn waiting_votes_are_saved_as_one_and_other_errands_stay() {
+        let vote = |trust| {
+            let mut vote = Vote::default();
+            vote.trust = trust;
+            vote
+        };
+        let save = |trust| Errand::SaveVote(MemberId(1), vote(trust));
+        let mut errands =
+            [save(DiskTrust::Unvouched), Errand::Stop, save(DiskTrust::Vouched)].into();
+        assert_eq!(
+            latest_vote(vote(DiskTrust::Image), &mut errands),
+            (vote(DiskTrust::Vouched), 3)
+        );
+        assert!(matches!(errands.make_contiguous(), [Errand::Stop]));
+    }
 }

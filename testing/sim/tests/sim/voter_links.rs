@@ -1,10 +1,13 @@
 //! Voters that run, and are hard to reach or slow to answer.
 
+use std::cell::Cell;
+
 use meshrow_core::consensus::Refusal;
 use meshrow_core::ids::SECOND;
 use meshrow_sim::world::Settings;
 
-use crate::stage::{Stage, play, play_with};
+use crate::claims::time_claim;
+use crate::stage::{SEEDS, Stage, play, play_with};
 
 #[test]
 fn two_of_three_voters_that_restart_without_a_link_between_them_recover_through_the_third() {
@@ -72,4 +75,23 @@ fn a_request_that_ends_within_a_round_trip_calls_only_the_voters_silent_that_are
         );
         Ok(())
     });
+}
+
+/// The term keeps seals and handovers due, so each change has rivals.
+#[test]
+fn most_schema_changes_pass_within_a_minute_while_every_disk_is_slow() {
+    let passed = Cell::new(0);
+    play_with(7, &Settings { decree_timeout: 60 * SECOND, ..Settings::default() }, |world| {
+        time_claim(world, 0)?;
+        world.settings.sync = 6 * SECOND;
+        for host in 1..4 {
+            world.run(20 * SECOND)?;
+            let request = world.change_schema(host);
+            let reply = (0..4).find_map(|_| world.reply_to(request).transpose()).transpose()?;
+            passed.set(passed.get() + u64::from(matches!(reply, Some(Ok(_)))));
+        }
+        world.settings.sync = Settings::default().sync;
+        world.run(20 * SECOND)
+    });
+    assert!(passed.get() > 2 * SEEDS, "{} of {} passed", passed.get(), 3 * SEEDS);
 }

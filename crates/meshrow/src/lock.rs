@@ -120,7 +120,7 @@ impl Lock<'_> {
 
     /// Most voters decide who holds a lock, so it does not wait for a strict node's further copy.
     async fn execute(&self, statements: &[Statement]) -> Result<WriteReply, Error> {
-        let options = WriteOptions { strict: Some(false), ..WriteOptions::default() };
+        let options = not_strict();
         self.client.within(PATIENCE, self.client.execute_with(statements, &options)).await
     }
 
@@ -207,8 +207,9 @@ impl Lock<'_> {
                     continue;
                 }
                 Err(error) if error.to_string().contains("no such table") && !has_created => {
-                    match self.client.within(SCHEMA_PATIENCE, self.client.migrate(&[CREATE])).await
-                    {
+                    let options = not_strict();
+                    let create = self.client.migrate_as_write(&[CREATE], &options);
+                    match self.client.within(SCHEMA_PATIENCE, create).await {
                         Err(error) if retry.may_pass(&error) => error,
                         outcome => {
                             outcome.context("cannot create meshrow_locks")?;
@@ -288,4 +289,9 @@ impl Lock<'_> {
         }
         Ok(status.map_or(LOST, child::exit_code))
     }
+}
+
+/// A lock needs only most voters, whatever its node's default is.
+fn not_strict() -> WriteOptions {
+    WriteOptions { strict: Some(false), ..WriteOptions::default() }
 }

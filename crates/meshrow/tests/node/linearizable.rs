@@ -270,8 +270,10 @@ fn holder(node: &Http, ttl: u32) -> (Child, u64) {
 fn a_lock_needs_only_most_voters_on_strict_nodes_too() {
     let fleet = TestFleet::up_with(3, 1, &["--strict"]);
     let run = || lock(&fleet.n(0), "--wait 30", "true").wait().unwrap().code();
-    assert_eq!(run(), Some(0));
+    crate::members::await_voters(&fleet, 3);
     fleet.kill("n2").unwrap();
+    // The first creates the table. With no time to wait, it has only one try at that.
+    assert_eq!(lock(&fleet.n(0), "", "true").wait().unwrap().code(), Some(0));
     assert_eq!(run(), Some(0));
 }
 

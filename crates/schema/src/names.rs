@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
+use crate::lexer::tokenize;
+use crate::options::says_linearizable;
 use crate::{Catalog, Change};
 
 /// The names that tables have had, from some version of the schema up to a catalog's.
@@ -18,6 +20,8 @@ pub struct Names {
 pub struct NamedTable {
     /// It is not known if the table was created before the oldest version, and has been dropped.
     pub id: Option<u32>,
+    /// It is false for any table that was created before the oldest version.
+    pub was_made_linearizable: bool,
     /// Each in lower case, with the versions in which it held.
     names: Vec<(String, RangeInclusive<u64>)>,
 }
@@ -53,6 +57,8 @@ impl Names {
                     }
                     (None, Some(at)) => {
                         names.tables[at].id = Some(last_id);
+                        names.tables[at].was_made_linearizable =
+                            says_linearizable(&tokenize(&step.sql));
                         last_id -= 1;
                     }
                     (None, None) => {}
@@ -66,7 +72,7 @@ impl Names {
 
     /// Gives its place in `tables`.
     fn add(&mut self, id: Option<u32>) -> usize {
-        self.tables.push(NamedTable { id, names: Vec::new() });
+        self.tables.push(NamedTable { id, was_made_linearizable: false, names: Vec::new() });
         self.tables.len() - 1
     }
 

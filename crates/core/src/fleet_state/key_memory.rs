@@ -62,7 +62,10 @@ pub enum Unjudged {
     /// It may have run on another disk, and will be too old to be retried in this long.
     Lost(Micros),
     /// It may have run just before the machine booted. The next seal will tell.
-    Doubted,
+    Doubted {
+        /// The disk had today's schema before each boot that is still in doubt.
+        kept_schema: bool,
+    },
     /// It carries a time from before the machine booted.
     Booted {
         /// The disk has had today's schema since before that time.
@@ -139,7 +142,10 @@ impl KeyMemory {
                 let kept_schema = self.knows_schema(fleet_state) && self.schema.1 <= time;
                 Err(Unjudged::Booted { kept_schema })
             }
-            None if time < self.doubted && self.is_in_doubt(fleet_state) => Err(Unjudged::Doubted),
+            None if time < self.doubted && self.is_in_doubt(fleet_state) => {
+                let kept_schema = self.knows_schema(fleet_state) && self.schema.1 < self.doubted;
+                Err(Unjudged::Doubted { kept_schema })
+            }
             _ => Ok(()),
         }
     }
@@ -182,6 +188,10 @@ impl KeyMemory {
         }
         let has_others = fleet_state.unretired().any(|(id, _)| id != member);
         if has_others && !is_latest {
+            if self.schema.1 >= self.doubted && self.is_in_doubt(fleet_state) {
+                // What an earlier boot has lost may have met an older schema.
+                self.schema.1 = time;
+            }
             self.doubted = time;
         }
         // 0.6.0 noted a boot only as a doubt.

@@ -218,6 +218,7 @@ impl Node {
         let changed = disk.with_fleet_state(FleetState::schema_stamp).time;
         let Some(made) = made else {
             return Ok(match request.filter(|_| way == Way::Claim) {
+                Some(_) if why == (Unjudged::Doubted { kept_schema: true }) => false,
                 Some(request) => changed != 0 && !self.was_always_a_claim(request).await?,
                 None => disk.with_fleet_state(|it| it.next_key_to_go().is_some()),
             });
@@ -238,20 +239,22 @@ impl Node {
         })
     }
 
-    /// Whether it writes a linearizable table by a name that no other table has ever had.
+    /// Whether it writes a linearizable table by a name that no plain table has ever had.
     async fn was_always_a_claim(&self, request: &Request) -> Result<bool, ApiError> {
         let (readers, sql) = (self.readers()?, Vec::from_iter(request.sql().map(str::to_owned)));
         unblock(move || {
             let (schema, names) = (readers.schema()?, readers.with(SchemaHistory::names)?);
-            let is_only_one = |name: &String| {
-                let holders = names
+            let was_never_plain = |name: &String| {
+                let mut holders = names
                     .tables
                     .iter()
                     .filter(|it| it.names().any(|it| it.eq_ignore_ascii_case(name)));
-                names.oldest == 0 && schema.routing().is_linearizable(name) && holders.count() == 1
+                names.oldest == 0
+                    && schema.routing().is_linearizable(name)
+                    && holders.all(|it| it.was_made_linearizable)
             };
             sql.iter().try_fold(false, |was, sql| {
-                Ok(was || schema.routing().footprint(sql)?.written.iter().any(is_only_one))
+                Ok(was || schema.routing().footprint(sql)?.written.iter().any(was_never_plain))
             })
         })
         .await

@@ -65,11 +65,29 @@ fn a_boot_leaves_a_doubt_that_a_restart_keeps_and_a_copy_has_lost_keys() {
     assert_eq!(memory.judge(None, at(NOW), &state), Ok(()));
     for (time, is_latest) in [(NOW + 10, false), (NOW + 20, true)] {
         start(&mut state, &mut memory, (FIRST, "b"), time, is_latest);
-        assert_eq!(memory.judge(None, at(time), &state), Err(Unjudged::Doubted));
+        assert_eq!(
+            memory.judge(None, at(time), &state),
+            Err(Unjudged::Doubted { kept_schema: true })
+        );
         assert_eq!(memory.judge(Some(NOW + 10), at(time), &state), Ok(()));
     }
     start(&mut state, &mut memory, (MemberId(3), "b"), NOW + 30, false);
     assert_eq!(memory.judge(Some(NOW + 29), at(NOW + 30), &state), Err(Unjudged::Lost(1)));
+}
+
+#[test]
+fn only_a_schema_from_before_every_boot_in_doubt_counts_as_kept() {
+    // The schema comes before the first boot, with it, or between the two.
+    for (noted, kept_schema) in [(NOW - 1, true), (NOW, false), (NOW + 1, false)] {
+        let (mut state, mut memory) = fleet();
+        (memory.doubted, memory.schema.1) = (NOW, noted);
+        assert_eq!(memory.judge(None, at(NOW + 5), &state), Err(Unjudged::Doubted { kept_schema }));
+        start(&mut state, &mut memory, (FIRST, "b"), NOW + 10, false);
+        assert_eq!(
+            memory.judge(None, at(NOW + 15), &state),
+            Err(Unjudged::Doubted { kept_schema })
+        );
+    }
 }
 
 #[test]

@@ -232,7 +232,7 @@ pub fn refusal(key: &str, why: Unjudged) -> ApiError {
         Unjudged::Timeless => {
             "no peer has confirmed the time since its clock leapt, or its machine booted".into()
         }
-        Unjudged::Doubted => AWAITS_SEAL.into(),
+        Unjudged::Doubted { .. } => AWAITS_SEAL.into(),
     };
     let error = format!(
         "the write with the Idempotency-Key {key:?} {KEY_NOT_RUN}. This node cannot tell whether \

@@ -217,6 +217,29 @@ fn a_new_disk_runs_no_bare_key_again_whose_table_has_become_linearizable() {
     // No table has had this one's name before.
     node.migrate(&format!("CREATE TABLE fresh (id INT PRIMARY KEY) {LINEARIZABLE}")).ok();
     decided(&node, "another", "INSERT INTO fresh VALUES (1)").ok();
+    // Nor has a plain one.
+    node.migrate(&format!(
+        "DROP TABLE fresh; CREATE TABLE fresh (id INT PRIMARY KEY) {LINEARIZABLE}"
+    ))
+    .ok();
+    decided(&node, "a third", "INSERT INTO fresh VALUES (1)").ok();
+}
+
+#[test]
+fn a_booted_node_runs_claims_with_bare_keys_if_it_had_the_schema_before() {
+    let fleet = TestFleet::up(5, 1);
+    let (node, mark) = (fleet.n(2), mark_of(&fleet.n(2)));
+    crate::members::await_voters(&fleet, 5);
+    with_accounts(&node);
+    replace_accounts(&node, LINEARIZABLE);
+    decided(&node, "before", DEPOSIT).ok();
+    fleet.converge();
+    // So no seal ends the doubt.
+    fleet.kill("n2").and_then(|_| fleet.kill("n1")).unwrap();
+    fs::remove_file(mark).unwrap();
+    fleet.start("n2").unwrap();
+    node.await_health();
+    decided(&node, "after", DEPOSIT).ok();
 }
 
 #[test]

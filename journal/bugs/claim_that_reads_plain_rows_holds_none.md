@@ -10,6 +10,6 @@
 
 Holding the plain rows that it reads would have been simpler. But writes that use only plain tables would then wait for the leader without need, and on a whole table if the claim joins it.
 
-**Cost.** Such a claim takes a turn at its node's writer, and waits for its node's slow writes that read its linearizable tables. A local read can still show the later write before the claim, as it can lack any claim.
+**Cost.** Such a claim takes a turn at its node's writer, and [can wait for a slow write](claim_waits_for_an_unrelated_slow_write.md) that writes the plain tables that it reads. A local read can still show the later write before the claim, as it can lack any claim.
 
 **Tests.** `a_claim_that_reads_a_plain_row_and_a_write_that_reads_its_table_are_serial` and `a_claim_that_only_reads_plain_rows_holds_up_just_the_writes_that_read_its_table`.

@@ -241,7 +241,7 @@ impl Disk {
         let evaluation = is_wanted.then(|| evaluators.evaluate(&request, &options.limits));
         let evaluation = evaluation.flatten().map(Box::new);
         let terms =
-            key.map(|key| Terms { key, after, is_blind, source, barricade: None, evaluation });
+            key.map(|key| Terms { key, after, is_blind, source, evaluation, ..Terms::default() });
         let queued = terms.and_then(|terms| self.shared.submit(work, terms));
         async move {
             let (answer, _request) = (queued?, request);

@@ -28,16 +28,18 @@ impl Disk {
     pub async fn hold(&self, rows: NamedRows) -> Result<HeldRows, ApiError> {
         let hold = self.shared.holds.for_claim(rows);
         poll_fn(|context| hold.poll(context.waker())).await;
+        let only_queues = !hold.may_precede_a_slow_write();
         let held = HeldRows { shared: self.shared.clone(), hold: Some(hold) };
         barricade::admit_claim(&self.shared).await?;
-        await_turn(&self.shared).await.map(|()| held)
+        await_turn(&self.shared, only_queues).await.map(|()| held)
     }
 }
 
-/// Sends the writer a write that changes nothing. Like any other, it passes a slow one only with all that the node has.
-async fn await_turn(shared: &Shared) -> Result<(), ApiError> {
+/// Sends the writer a write that changes nothing. Unless it `only_queues`, it passes a slow one as any other does.
+async fn await_turn(shared: &Shared, only_queues: bool) -> Result<(), ApiError> {
     let nothing = Arc::new(Request::Statements(vec!["SELECT 1".into()].into()));
-    let answer = shared.submit(Work::Client(nothing, Duration::MAX), Terms::default())?;
+    let terms = Terms { only_queues, ..Terms::default() };
+    let answer = shared.submit(Work::Client(nothing, Duration::MAX), terms)?;
     answer.await.map_err(|_| shared.queue.lock().refusal())?.map(drop)
 }
 
@@ -47,7 +49,7 @@ impl Drop for HeldRows {
         let shared = self.shared.clone();
         release_writes(&shared);
         let give_way = async move {
-            while await_turn(&shared).await.is_err_and(|it| it.code == Code::Overloaded) {
+            while await_turn(&shared, true).await.is_err_and(|it| it.code == Code::Overloaded) {
                 tokio::time::sleep(PAUSE).await;
             }
             // The writer may have been just about to set one aside.

@@ -417,6 +417,12 @@ impl<'a> Batch<'a> {
             Ok(stamp) => stamp,
             Err(error) => return Ok(Done::Refused(ApiError::new(Code::NotReady, error))),
         };
+        if terms.only_queues {
+            let (results, txn, found, token) = (Vec::new(), None, None, stamp);
+            let (changed, bytes, repeated) = (false, 0, false);
+            let written = Written { results, txn, token, changed, bytes, found, repeated };
+            return Ok(Done::Written(written, None));
+        }
         let undo = if let Work::Aside(aside) = &work { aside.undo().cloned() } else { None };
         if let Some(Commit { stamp, basis, .. }) = &undo {
             self.shared.queue.lock().schedule.end_reservation();

@@ -92,6 +92,8 @@ pub struct Terms {
     pub after: Vec<Token>,
     /// Its outcome says nothing about other writes.
     pub is_blind: bool,
+    /// It is answered once the writes before it have committed, and is not run. So no slow write holds it up.
+    pub only_queues: bool,
     pub source: meshrow_history::Source,
     /// It goes up when the write's turn comes.
     pub barricade: Option<Arc<crate::client::barricade::State>>,

@@ -100,6 +100,42 @@ fn slow_queries_in_every_slot_keep_no_lease_from_ending() {
     });
 }
 
+fn await_slow_write(fleet: &TestFleet) {
+    let threads = format!("/proc/{}/task", fleet.node("n0").unwrap().pid.unwrap());
+    eventually("it runs aside", || {
+        let name = |it: std::fs::DirEntry| std::fs::read(it.path().join("comm")).ok();
+        let mut names = std::fs::read_dir(&threads).unwrap().flatten().filter_map(name);
+        names.any(|it| it == b"slow write\n")
+    });
+}
+
+/// While it waited, a claim would hold its leased table, and so keep any lease from ending.
+#[test]
+fn a_claim_waits_for_no_slow_write_that_leaves_its_plain_tables_alone() {
+    let releases = "CREATE TABLE releases (k INT PRIMARY KEY) WITH (consistency = 'linearizable')";
+    let fleet = fleet_with(1, 1, &[INSTANCES, releases].join(";"));
+    let node = fleet.n(0);
+    let _kept = Agent::start(&node, "kept", 60);
+    let endless =
+        format!("{} INSERT INTO items SELECT count(*), 0 FROM releases, n", numbers(1 << 60));
+    let claim = |statements: &[&str]| node.post("/v1/transactions", json!(statements)).ok();
+    claim(&["INSERT INTO releases VALUES (0)"]);
+    thread::scope(|scope| {
+        let write = scope.spawn(|| node.write(&endless));
+        await_slow_write(&fleet);
+        // Once one has changed what the slow write has read, no plain write can pass that.
+        for k in 1..=3 {
+            claim(&[&format!("INSERT INTO releases SELECT {k} FROM instances")]);
+            claim(&[
+                "UPDATE instances SET lease = lease WHERE 0",
+                "DELETE FROM releases WHERE k = 9",
+            ]);
+        }
+        assert!(!write.is_finished());
+        fleet.kill("n0").unwrap();
+    });
+}
+
 #[test]
 fn a_slow_write_that_reads_leases_and_members_keeps_no_lease_from_ending() {
     let fleet = fleet_with(1, 1, INSTANCES);
@@ -109,12 +145,7 @@ fn a_slow_write_that_reads_leases_and_members_keeps_no_lease_from_ending() {
     let endless = format!("{} INSERT INTO items SELECT {counts}", numbers(1 << 60));
     thread::scope(|scope| {
         let write = scope.spawn(|| node.write(&endless));
-        let threads = format!("/proc/{}/task", fleet.node("n0").unwrap().pid.unwrap());
-        eventually("it runs aside", || {
-            let name = |it: std::fs::DirEntry| std::fs::read(it.path().join("comm")).ok();
-            let mut names = std::fs::read_dir(&threads).unwrap().flatten().filter_map(name);
-            names.any(|it| it == b"slow write\n")
-        });
+        await_slow_write(&fleet);
         drop(dying);
         await_rows(&fleet.all(), STORED, &["kept"]);
         assert!(!write.is_finished());

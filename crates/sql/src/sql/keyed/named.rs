@@ -1,6 +1,6 @@
 //! The plain rows that a transaction may read or write, whatever the tables hold when it runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 use meshrow_core::rows::{Effect, TableId};
@@ -28,6 +28,8 @@ pub struct NamedRows {
     /// It only reads plain rows, so it comes before any write that changes those, unless that write reads what it
     /// writes. Its tables are then the linearizable ones that it writes, and it names no rows.
     pub(crate) only_reads: bool,
+    /// The plain tables of such a transaction.
+    pub(crate) read: Vec<TableId>,
 }
 
 impl NamedRows {
@@ -35,14 +37,16 @@ impl NamedRows {
     pub fn of(request: &Request, schema: &Schema) -> Result<Option<Self>, ApiError> {
         let (catalog, routing) = (schema.catalog(), schema.routing());
         let plain = |name: &String| catalog.table(name).filter(|it| !it.is_linearizable());
-        let mut written = BTreeMap::new();
+        let (mut written, mut used) = (BTreeMap::new(), BTreeSet::new());
         for sql in request.sql() {
-            let table = routing.footprint(sql)?.written.as_ref().and_then(|it| catalog.table(it));
+            let footprint = routing.footprint(sql)?;
+            used.extend(footprint.tables.iter().filter_map(plain).map(|it| it.id));
+            let table = footprint.written.as_ref().and_then(|it| catalog.table(it));
             written.extend(table.map(|it| (it.id, it.is_linearizable())));
         }
         if written.values().all(|is_linearizable| *is_linearizable) {
-            let tables = Vec::from_iter(written.into_keys());
-            let named = Self { tables, only_reads: true, ..Self::default() };
+            let (tables, read) = (Vec::from_iter(written.into_keys()), Vec::from_iter(used));
+            let named = Self { tables, read, only_reads: true, ..Self::default() };
             return Ok(Some(named).filter(|it| !it.tables.is_empty()));
         }
         let script = if let Request::Script(script) = request { Some(script) } else { None };
@@ -70,6 +74,10 @@ impl NamedRows {
         named.tables.sort_unstable();
         named.tables.dedup();
         Ok(Some(named))
+    }
+
+    pub(crate) fn name_all_that_is_read(&mut self) {
+        self.beginnings.extend(self.read.iter().map(|it| KeyHash::of(*it, []).0));
     }
 
     /// Whether another request may read one of its tables.
@@ -234,6 +242,43 @@ mod tests {
         let waits = |sql, rows: &[u8]| holds.admit(rows, Some(&request(sql)), &schema).is_err();
         assert!(waits("DELETE FROM t WHERE k NOT IN (SELECT k FROM c)", &effects));
         assert!(!waits("DELETE FROM t AS c", &effects) && !waits("SELECT * FROM c", &[]));
+    }
+
+    #[test]
+    fn a_claim_that_only_reads_plain_rows_goes_beside_a_slow_write_that_writes_none_of_them() {
+        let schema = schema();
+        let [t, c, log] = ["t", "c", "log"].map(|it| schema.catalog().table(it).unwrap().id);
+        let request = Request::Statements(vec!["INSERT INTO c SELECT * FROM t".into()].into());
+        let rows = NamedRows::of(&request, &schema).unwrap().unwrap();
+        let is_granted = |it: &crate::Hold| it.poll(std::task::Waker::noop()).is_ready();
+        let effects = encode([Effect::new(t, Op::Delete, vec![1.into()], Vec::new())]);
+        // Whether the claim goes, whether it may come first, and whether it holds up a write to `t`.
+        for (used, written, expected) in [
+            (vec![c, t, log], log, [true, false, true]),
+            (vec![t, log], log, [true, false, false]),
+            (vec![t], t, [true, true, false]),
+            (vec![c, t], t, [false, true, false]),
+        ] {
+            let holds = Holds::default();
+            let slow = holds.for_slow_write();
+            slow.turn_to(used, vec![written]);
+            assert!(is_granted(&slow));
+            let claim = holds.for_claim(rows.clone());
+            let (goes, may_precede) = (is_granted(&claim), claim.may_precede_a_slow_write());
+            assert_eq!(
+                [goes, may_precede, holds.admit(&effects, None, &schema).is_err()],
+                expected
+            );
+        }
+
+        // Claims do not keep it from starting.
+        let holds = Holds::default();
+        let (first, slow) = (holds.for_claim(rows.clone()), holds.for_slow_write());
+        slow.turn_to(vec![c, log], vec![log]);
+        let second = holds.for_claim(rows);
+        assert!(is_granted(&first) && !is_granted(&slow) && !is_granted(&second));
+        drop(first);
+        assert!(is_granted(&slow) && is_granted(&second));
     }
 
     /// Otherwise claims on two tables could take turns at keeping it out.

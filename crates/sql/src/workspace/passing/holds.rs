@@ -3,6 +3,9 @@
 //! Such a *claim* can redo nothing, so it holds its plain rows until its node shows it. The node's writes to those
 //! wait meanwhile. A slow write's rows are not known in time, so a claim and a slow write that use one table go in the
 //! order in which they came. A claim that only reads plain rows holds up just the writes that read its linearizable tables.
+//!
+//! A claim comes after any slow write that runs beside it and writes no plain table of the claim's. Its rows then reach
+//! that write's judge as news, like a peer's.
 
 use std::sync::Arc;
 use std::task::{Poll, Waker};
@@ -28,6 +31,10 @@ struct Place {
     tables: Vec<TableId>,
     /// A claim's rows in those.
     rows: NamedRows,
+    /// Those that a slow write writes.
+    written: Vec<TableId>,
+    /// A slow write has had its turn.
+    is_running: bool,
     /// It counts as using every table.
     uses_all: bool,
     state: State,
@@ -47,6 +54,16 @@ enum State {
 }
 
 impl Place {
+    fn shares_a_table(&self, other: &Self) -> bool {
+        self.uses_all || other.uses_all || other.tables.iter().any(|it| self.tables.contains(it))
+    }
+
+    /// Whether this claim may miss rows that one of the slow writes will commit, and so come before that.
+    fn may_precede(&self, places: &[Self]) -> bool {
+        let is_read = |table| self.rows.read.contains(table);
+        places.iter().any(|it| it.uses_all || it.written.iter().any(is_read))
+    }
+
     fn waits_for(&self, other: &Self) -> bool {
         let is_earlier = other.number < self.number;
         let is_in_the_way = match (self.state, other.state) {
@@ -58,8 +75,7 @@ impl Place {
             (_, State::Awaited | State::Yielding) => return is_earlier,
             (_, State::Waiting | State::Granted) => false,
         };
-        let shares_one = || other.tables.iter().any(|table| self.tables.contains(table));
-        is_in_the_way && (self.uses_all || other.uses_all || shares_one())
+        is_in_the_way && self.shares_a_table(other)
     }
 }
 
@@ -74,7 +90,7 @@ impl Holds {
         self.join(rows, State::Waiting)
     }
 
-    pub(super) fn for_slow_write(&self) -> Hold {
+    pub(crate) fn for_slow_write(&self) -> Hold {
         self.join(NamedRows::default(), State::SlowWrite)
     }
 
@@ -89,7 +105,17 @@ impl Holds {
         let Line { places, count } = &mut *self.0.lock();
         *count += 1;
         let tables = rows.tables.clone();
-        places.push(Place { number: *count, tables, rows, uses_all: false, state, waker: None });
+        let (number, written, is_running, uses_all) = (*count, Vec::new(), false, false);
+        places.push(Place {
+            number,
+            tables,
+            rows,
+            written,
+            is_running,
+            uses_all,
+            state,
+            waker: None,
+        });
         Hold { holds: self.clone(), number: *count }
     }
 
@@ -121,21 +147,42 @@ impl Hold {
     /// Is ready once its turn has come. A write that the writer has admitted before that may have yet to commit.
     pub fn poll(&self, waker: &Waker) -> Poll<()> {
         self.with(|places, at| {
-            if places.iter().any(|other| places[at].waits_for(other)) {
+            let own = &places[at];
+            let follows = own.rows.only_reads && !own.may_precede(places);
+            let in_the_way = || places.iter().filter(|other| own.waits_for(other));
+            if in_the_way().any(|other| !(follows && other.is_running)) {
                 places[at].waker = Some(waker.clone());
                 return Poll::Pending;
             }
-            if places[at].state == State::Waiting {
-                places[at].state = State::Granted;
+            let goes_beside = in_the_way().next().is_some();
+            let own = &mut places[at];
+            if goes_beside {
+                // A write to those would come after the claim, and so could not pass the slow write.
+                own.tables.extend(&own.rows.read);
+                own.rows.name_all_that_is_read();
+            }
+            match own.state {
+                State::Waiting => own.state = State::Granted,
+                State::SlowWrite => {
+                    own.is_running = true;
+                    wake(places);
+                }
+                _ => {}
             }
             Poll::Ready(())
         })
     }
 
+    /// Whether a claim that has its turn may come before a slow write, which it must then pass as any write does.
+    pub fn may_precede_a_slow_write(&self) -> bool {
+        self.with(|places, at| places[at].may_precede(places))
+    }
+
     /// A slow write names its tables once it knows them. It keeps its place when it starts again.
-    pub(super) fn turn_to(&self, tables: Vec<TableId>) {
+    pub(crate) fn turn_to(&self, tables: Vec<TableId>, written: Vec<TableId>) {
         self.with(|places, at| {
-            places[at].tables = tables;
+            let own = &mut places[at];
+            (own.tables, own.written, own.is_running) = (tables, written, false);
             wake(places);
         });
     }

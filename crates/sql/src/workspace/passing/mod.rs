@@ -40,8 +40,10 @@ use meshrow_schema::Catalog;
 use parking_lot::Mutex;
 
 pub(crate) use self::access::Access;
+use self::access::Columns;
 pub use self::holds::{Hold, Holds};
 use self::judge::{Judge, Pass, is_care_of_leases, may_use_leases};
+use self::plan::Plan;
 pub(crate) use self::restrict::replay;
 pub use self::slow::{ShadowMaker, SlowWrite};
 pub use self::splice::Amended;
@@ -87,9 +89,12 @@ impl Passing {
         self.1.lock().is_some()
     }
 
-    /// Waits until no claim of this node's uses these tables, or the slow write has been given up.
-    fn await_tables(&self, tables: Vec<TableId>) {
-        self.1.lock().iter().for_each(|hold| hold.turn_to(tables.clone()));
+    /// Waits until no claim of this node's uses its tables, or the slow write has been given up.
+    fn await_tables(&self, plan: &Plan) {
+        if let Some(hold) = &*self.1.lock() {
+            let written = plan.iter().filter(|it| it.1.written != Columns::NONE).map(|it| *it.0);
+            hold.turn_to(plan.keys().copied().collect(), written.collect());
+        }
         let must_wait =
             || self.1.lock().as_ref().is_some_and(|it| it.poll(Waker::noop()).is_pending());
         while must_wait() {

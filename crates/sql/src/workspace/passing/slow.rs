@@ -159,7 +159,7 @@ impl SlowWrite<'_> {
         });
         let has_rounds =
             quick.is_some() || redoes && whole.values().any(|it| !it.redone.is_empty());
-        self.passing.await_tables(whole.keys().copied().collect());
+        self.passing.await_tables(&whole);
         self.passing.begin(Judge::new(scope, narrower, premises));
         Ok(Announced { queries: queries.finish(), schema, plan: whole, quick, has_rounds })
     }

@@ -161,7 +161,10 @@ mod tests {
     fn this_release_and_the_last_read_each_others_files() {
         let dir = tempfile::tempdir().unwrap();
         let (path, reason) = (dir.path().join(FILE), "why".into());
-        let tables = BTreeMap::from([(7, Refusal { reason, witness: None, is_tentative: true })]);
+        let tables = BTreeMap::<TableId, _>::from([(
+            7,
+            Refusal { reason, witness: None, is_tentative: true },
+        )]);
         write_checked(&path, &tables).unwrap();
         assert!(!decode(&fs::read(&path).unwrap()).unwrap()[&7].is_tentative);
         write_checked(&path, &(&tables, vec![7 as TableId])).unwrap();

@@ -34,9 +34,17 @@ A keyed write's retry succeeds as soon as its node holds the replay. That replac
 
 At first the hash named only the stamps. A sound copy of the same writes then had the same hash, and left its list as replayed, though only it surely had the right values. The hash now differs.
 
-So the sound copy can be replayed after the damaged one. A plain replay skips it, since its rows have changed. A forced one writes what nothing has overwritten since the first, which it finds in the log by a second name for each damaged write. Refusing it would keep the damage for good, and writing every cell [undid later writes](bugs/second_replay_overwrites_later_writes.md).
+So the sound copy can be replayed after the damaged one. A plain replay skips it, since its rows have changed. Refusing a forced one would keep the damage for good, and writing every cell [undid later writes](bugs/second_replay_overwrites_later_writes.md).
 
-One span for each origin would have been smaller than one for each write. But it would also cover the writes that the damaged copy had lost altogether, and a node that cannot tell what has changed since could then never replay those.
+The first design gave each damaged write a second name, and watched only the writes that were so named. Three rounds of special cases followed, and [each left a loss](bugs/second_copy_loses_writes.md), since a list does not show all that it stands for. Now there is one rule.
+
+**A damaged replay stands for every write that its node may have held.** It names one span for each such origin, from the start. No span is named twice, so the replay that has this name is the first. It also names the latest write that it took from each origin, under a name that only it uses.
+
+**Each cell goes by who has written it since that first replay.** A client's value stays. A replay's value may be right or newer, so a row that differs stays listed. Only a sound copy overrules it, with proof that it came from a damaged copy that had no other writes. Any other cell is written.
+
+The spans also cover writes that the damaged copy had lost, left out or never had. A node that cannot tell what has changed since keeps those listed, even with `--force`. We had avoided that cost at first, but a listed write is safe and an overwritten one is not.
+
+Two simpler rules lost, on paper. One span for all origins would hold back the lists of unrelated nodes. Never overruling a replay would leave each damaged value to be mended by hand, which the manual promises to do.
 
 ## Replays of 0.5.0
 

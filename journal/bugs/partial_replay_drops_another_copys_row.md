@@ -6,11 +6,11 @@
 
 **Cause.** The replay named its list by the stamps alone, and before it knew what it would leave out. Another damaged copy had the same name, and so counted as replayed.
 
-**Fix.** A replay is named once its rows are known. A damaged list's name is a hash of the very effects that were taken, so it still keeps a crash from doubling the replay. A write that is left out in part never counts as replayed, and one that is left out whole is not named at all.
+**Fix.** A replay is named once its rows are known. A damaged list's name is a hash of the very effects that were taken, so it still keeps a crash from doubling the replay. A write that is left out in part never counts as replayed.
 
 **A trap.** With only that, the second copy would write its own flipped value over the first one's right value. Nothing says which of two damaged copies is right. So the second adds what the first lacked, and a row on which they differ stays in its list.
 
-**The same mistake elsewhere.** A write that was left out whole was named as if it had been replayed. Its real replay then passed for a client's later write, so a sound copy did not mend it.
+**The same mistake elsewhere.** A write that was left out whole was named as if it had been replayed. Its real replay then passed for a client's later write, so a sound copy did not mend it. Not naming it [lost other writes](second_copy_loses_writes.md).
 
 **A wrong guess.** We thought that a later replay would name an earlier one's damaged writes as sound, since it names each origin up to its last settled write. But a damaged file's times are given up at the salvage, and those spans begin after them.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A sound copy took every difference from the damaged copy's replay for damage.
 
-**Fix.** The first replay names each write that it took. If the second node lacks a later one, a difference may be that write's. Its transaction then stays listed, even with `--force`. The first replay is one transaction, so nothing says which of its cells came from which write.
+**Fix.** The first replay names the latest write that it took from each origin. If the second node lacks one, a difference may be that write's. Its transaction then stays listed, even with `--force`. The first replay is one transaction, so nothing says which of its cells came from which write.
 
 **Cost.** In that case a value that really was damaged must be mended by hand.
 

@@ -17,6 +17,7 @@
 
 use std::fs;
 use std::ops::Range;
+use std::path::Path;
 
 use bytes::{Buf, BufMut, Bytes};
 use meshrow_core::fleet_state::{FleetState, Verdict};
@@ -85,12 +86,21 @@ impl FleetStateTail {
     }
 
     /// The fleet state of all that the tables hold, if the tail reaches that far.
-    pub fn read(db: &Database, Bookmarks { applied, saved }: Bookmarks) -> Option<FleetState> {
+    pub fn read(db: &Database, bookmarks: Bookmarks) -> Option<FleetState> {
+        Self::read_with(db.path(), |key| db.meta(key), bookmarks)
+    }
+
+    /// The same for the file at `path`, whose entries `meta` gives.
+    pub fn read_with(
+        path: &Path,
+        meta: impl Fn(&str) -> Result<Option<Vec<u8>>>,
+        Bookmarks { applied, saved }: Bookmarks,
+    ) -> Option<FleetState> {
         let (mut fleet_state, mut position) = (saved.fleet_state, saved.position);
-        let entry = |from| db.meta(&key(saved.log_id, from)).ok();
+        let entry = |from| meta(&key(saved.log_id, from)).ok();
         let mut file = match entry(position)? {
             Some(_) => None,
-            None => Some(Bytes::from(fs::read(db.path().with_file_name(OLD_FILE)).ok()?)),
+            None => Some(Bytes::from(fs::read(path.with_file_name(OLD_FILE)).ok()?)),
         };
         while position < applied {
             let mut txns = match &mut file {

@@ -18,6 +18,7 @@ use meshrow_schema::Catalog;
 use rusqlite::Connection;
 
 use crate::client::replies;
+use crate::directory::fleet_state_tail::FleetStateTail;
 use crate::directory::identity::{self, Identity};
 use crate::directory::{DB, DB_FILES, LOG, if_there, remove_if_there};
 use crate::stranded::{Basis, Descent};
@@ -378,8 +379,16 @@ fn strand_unproven(
     let basis =
         Basis { catalog, decree: live.decree.filter(|_| follows), is_unproven: true, ..live };
     stranded::keep_from_file(dir, &conn, &basis, fleet)?;
+    let meta = |key: &str| meshrow_store::read_meta(&conn, key);
+    let own = Bookmarks::from_meta(meta).ok().flatten().and_then(|it| {
+        match it.applied == it.saved.position {
+            true => Some(it.saved.fleet_state),
+            false => FleetStateTail::read_with(path, meta, it),
+        }
+    });
+    stranded::note_unproven_origins(dir, own.as_ref(), fleet)?;
     let has_versions = meshrow_store::for_each_remembered(&conn, |_| false, |_, _| Ok(())).is_ok();
-    let bookmarks = Bookmarks::from_meta(|key| meshrow_store::read_meta(&conn, key));
+    let bookmarks = Bookmarks::from_meta(meta);
     let (false, true, Ok(Some(Bookmarks { saved, .. }))) = (has_versions, follows, bookmarks)
     else {
         return Ok(());

@@ -36,7 +36,11 @@ impl Stranded<'_> {
             return Err(ApiError::new(Code::Conflict, error));
         }
         let new = Vec::from_iter(stamps.iter().copied().filter(|it| !fleet.is_discarded(*it)));
-        let spans = self.spans_to_discard(&new).map_err(plain)?;
+        // The rows that a replay left out go only from this list. Another node's copy of their transaction
+        // may have all its right values.
+        let replayed = HashSet::<_>::from_iter(self.replayed().map_err(plain)?);
+        let whole = Vec::from_iter(new.iter().copied().filter(|it| !replayed.contains(it)));
+        let spans = self.spans_to_discard(&whole).map_err(plain)?;
         if spans.len() > MAX_SPANS.max(Span::around(&new).len()) {
             let error = format!(
                 "nothing was discarded: these writes alternate over {MAX_SPANS} times with replayed \

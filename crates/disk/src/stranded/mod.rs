@@ -57,6 +57,7 @@ const SCHEMA: &str = "
         time INTEGER, origin INTEGER, is_discarded INTEGER NOT NULL,
         PRIMARY KEY (time, origin)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS held (origin INTEGER PRIMARY KEY, time INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS held_unproven (origin INTEGER PRIMARY KEY, time INTEGER);
     CREATE TABLE IF NOT EXISTS carried (
         time INTEGER, origin INTEGER, of INTEGER, first INTEGER, last INTEGER,
         PRIMARY KEY (time, origin, of, first)) WITHOUT ROWID;
@@ -252,6 +253,25 @@ pub fn note_origins(dir: &Directory, own: &FleetState, fleet: &FleetState) -> Re
     findings.save(&txn).map_err(plain)?;
     let unlogged = own.replayed_beyond(fleet, &record::all_carried(&txn).map_err(plain)?);
     record::carry(&txn, HlcTimestamp::default(), &unlogged).map_err(plain)?;
+    txn.commit().map_err(plain)
+}
+
+/// Notes whose writes a damaged file may have had, though later ones have overwritten them. If its `own` fleet
+/// state cannot be read, that may be any origin's.
+pub fn note_unproven_origins(
+    dir: &Directory,
+    own: Option<&FleetState>,
+    fleet: &FleetState,
+) -> Result<(), Error> {
+    let mut conn = open(&dir.path().join(FILE))?;
+    let txn = conn.transaction().map_err(plain)?;
+    for (origin, time) in own.unwrap_or(fleet).write_times() {
+        let last = HlcTimestamp { time: if own.is_some() { time } else { 0 }, origin };
+        if own.is_none() || !fleet.has_record_of(last) {
+            let sql = "REPLACE INTO held_unproven (time, origin) VALUES (?, ?)";
+            txn.execute(sql, columns(last)).map_err(plain)?;
+        }
+    }
     txn.commit().map_err(plain)
 }
 

@@ -178,7 +178,7 @@ impl Stranded<'_> {
     /// twice. Without `force`, one that might undo what the fleet has done stays in the list.
     /// So does, even with it, one that does not fit the fleet's tables, and any that builds on that.
     /// Of what was read from a damaged file, only the rows that a table refuses stay, and those that
-    /// another damaged copy has given other values.
+    /// another copy has given other values.
     pub fn replay(
         self,
         force: bool,
@@ -311,11 +311,9 @@ impl Stranded<'_> {
         let (own, carried) = match is_joined {
             true => {
                 let all = record::spans_of_all(&self.conn, unit)?;
-                let damaged = record::spans_of_damaged(&self.conn, unit)?;
-                (
-                    [vec![record::mark_of(&self.conn, unit)?], all, damaged].concat(),
-                    record::all_carried(&self.conn)?,
-                )
+                let mark = record::mark_of(&self.conn, unit)?;
+                let damaged = record::spans_of_damaged(&self.conn, unit, mark)?;
+                ([vec![mark], all, damaged].concat(), record::all_carried(&self.conn)?)
             }
             false => {
                 let carried = record::carried_by(&self.conn, unit[0])?;
@@ -429,7 +427,7 @@ impl Stranded<'_> {
     }
 
     /// The transactions that have left the list as replayed.
-    fn replayed(&self) -> rusqlite::Result<Vec<HlcTimestamp>> {
+    pub(super) fn replayed(&self) -> rusqlite::Result<Vec<HlcTimestamp>> {
         let sql = "SELECT time, origin FROM settled WHERE NOT is_discarded";
         self.conn.prepare(sql)?.query_map([], stamp_of)?.collect()
     }

@@ -1,6 +1,7 @@
 //! Stranded writes that another node lists too, or that another member made.
 
 mod damaged;
+mod orders;
 mod random;
 mod released;
 

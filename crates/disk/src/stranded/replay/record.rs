@@ -137,24 +137,44 @@ fn damaged_of(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Result<Vec<
     Ok(damaged)
 }
 
-/// The name under which the fleet records that a damaged copy of a write has been replayed.
+/// The name under which the fleet records that a damaged copy of a write may have been replayed.
 pub fn as_damaged(write: HlcTimestamp) -> HlcTimestamp {
     let origin = OriginId(xxh3_64_with_seed(b"a damaged copy", write.origin.0));
     HlcTimestamp { origin, ..write }
 }
 
-/// Names each write of a `list` that is damaged in any part, so that the replay of another copy can tell
-/// when they took effect. One that is left out altogether takes none.
-pub fn spans_of_damaged(conn: &Connection, list: &[HlcTimestamp]) -> rusqlite::Result<Vec<Span>> {
-    let mut names = Vec::new();
-    for &write in if damaged_of(conn, list)?.is_empty() { &[] } else { list } {
-        let is_taken = conn.prepare_cached(TAKEN)?.exists(columns(write))?;
-        names.extend(is_taken.then(|| as_damaged(write)));
+/// The name under which the replay with this `mark` tells of its latest write from an origin. It is that
+/// replay's alone, since no span is named twice.
+pub fn as_taken(write: HlcTimestamp, mark: Span) -> HlcTimestamp {
+    let origin = OriginId(xxh3_64_with_seed(&mark.origin.0.to_le_bytes(), write.origin.0));
+    HlcTimestamp { origin, ..write }
+}
+
+/// What the replay of a `list` that is damaged in any part tells the replays of other copies.
+///
+/// It stands for every write that its node may have held, since a list has no entry for one that later ones
+/// have overwritten. And it names the latest of each origin that it takes.
+pub fn spans_of_damaged(
+    conn: &Connection,
+    list: &[HlcTimestamp],
+    mark: Span,
+) -> rusqlite::Result<Vec<Span>> {
+    if damaged_of(conn, list)?.is_empty() {
+        return Ok(Vec::new());
     }
-    Ok(match list.len() <= MAX_SINGLE_SPANS {
-        true => names.into_iter().map(Span::of).collect(),
-        false => Span::around(&names),
-    })
+    let mut select =
+        conn.prepare("SELECT time, origin FROM held UNION SELECT time, origin FROM held_unproven")?;
+    let mut held = select.query_map([], stamp_of)?.collect::<Result<Vec<_>, _>>()?;
+    held.extend(list);
+    let last = held.iter().map(|it| it.time).max().unwrap_or_default();
+    let held = Span::around(&Vec::from_iter(held.into_iter().map(as_damaged)));
+    let mut taken = Vec::new();
+    for &write in list {
+        let is_taken = conn.prepare_cached(TAKEN)?.exists(columns(write))?;
+        taken.extend(is_taken.then(|| as_taken(write, mark)));
+    }
+    let latest = Span::around(&taken).into_iter().map(|it| Span::of(it.end()));
+    Ok(held.into_iter().map(|it| Span { first: 1, last, ..it }).chain(latest).collect())
 }
 
 pub fn is_sound(conn: &Connection, write: HlcTimestamp) -> rusqlite::Result<bool> {

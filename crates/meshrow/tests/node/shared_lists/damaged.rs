@@ -166,3 +166,28 @@ fn a_sound_copy_does_not_undo_a_later_write_that_only_the_damaged_one_had() {
     assert_eq!(author.rows(ALL), json!([[1, "later"], [2, "other"], [3, "sight-row"]]));
     assert_eq!([&outcome["transactions"], &outcome["skipped"]], [1, 1], "{outcome}");
 }
+
+#[test]
+fn a_damaged_copy_stands_for_an_origin_of_which_its_list_has_no_write() {
+    let fleet = TestFleet::up(5, 1);
+    let (mate, author, dir) = (fleet.n(2), fleet.n(3), fleet.node("n2").unwrap().dir);
+    author.migrate("CREATE TABLE t (id INTEGER PRIMARY KEY, a)").ok();
+    fleet.converge();
+    fleet.partition("n2,n3").unwrap();
+    mate.rows_after(&author.write("INSERT INTO t VALUES (1, 'doomed')").token(), "SELECT 1");
+    fleet.kill("n3").unwrap();
+    mate.write("DELETE FROM t").ok();
+    mate.write("INSERT INTO t VALUES (2, 'right-row')").ok();
+    fleet.stop("n2").unwrap();
+    fs::remove_file(dir.join("log/0000000000000000.log")).unwrap();
+    flip_in(&dir.join("data.db"), b"right-row", 0, 1);
+    retire(&fleet, &["n2", "n3"]);
+    fleet.heal().and_then(|_| fleet.start("n2,n3")).unwrap();
+    await_stranded(&fleet, 2, 2);
+    await_stranded(&fleet, 3, 1);
+    fleet.converge();
+    assert_eq!(force(&mate)["transactions"], 2);
+    fleet.converge();
+    assert_eq!(force(&author)["skipped"], 1);
+    assert_eq!(author.rows(ALL), json!([[2, "sight-row"]]));
+}

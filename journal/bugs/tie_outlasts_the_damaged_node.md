@@ -6,7 +6,7 @@
 
 **Cause.** A recount lifted a refusal only while the other side still answered. A difference that had merely ended proved nothing, since a write may have mended just that one of several wrong rows.
 
-**Fix.** A refusal is *tentative* if members that were silent could have turned its count. Once a majority has the row, the node compares the whole table with a member that serves it. If every row is equal, it serves the table again. If one differs, it counts the sides of that row instead. A node that had lost against most members still waits for the operator.
+**Fix.** A refusal is *tentative* if members that were silent could have turned its count. Once a majority has the row, the node compares the whole table with a member on its side. If every row is equal, it serves the table again. If one differs, it counts the sides of that row instead. A node that had lost against most members still waits for the operator.
 
 **An option that lost.** The node could remember its row's hash from the tie. But a row that damage has removed has the same hash once a client deletes it.
 

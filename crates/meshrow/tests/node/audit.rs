@@ -206,6 +206,21 @@ fn a_tie_ends_though_the_other_side_has_gone_unless_another_row_differs() {
     }
 }
 
+#[test]
+fn a_node_that_wins_on_the_counted_row_never_serves_its_other_wrong_one() {
+    let fleet = filled(5, 2);
+    fleet.stop("n2,n3,n4").unwrap();
+    damage(&fleet, &[1], WRONG);
+    [0, 1].into_iter().for_each(|at| await_refusal_of(&fleet.n(at)));
+    damage(&fleet, &[0], "UPDATE items SET value = 'wrong' WHERE id = 2");
+    fleet.start("n2,n3,n4").unwrap();
+    eventually("it names the other row", || {
+        fleet.n(0).status().to_string().contains("at the key (2)")
+    });
+    let log = std::fs::read_to_string(fleet.node("n0").unwrap().log).unwrap();
+    assert!(log.contains("refuses that table") && !log.contains("serves items again"), "{log}");
+}
+
 fn await_refusal_of(node: &Http) {
     eventually("it refuses the table", || refuses(node));
 }

@@ -166,9 +166,9 @@ impl Audit<'_> {
         }
     }
 
-    /// Serves a table again once members that were silent have shown this node's side to be the
-    /// majority. If the difference has merely ended, other rows may have one. So that lifts only a
-    /// tentative refusal, and only once every row has proved equal to a serving member's.
+    /// Serves a table again once a majority has the row that was counted, and every row has proved equal to
+    /// one of those members'. One row says nothing of the others. A node that had lost against most members,
+    /// and whose difference has merely ended, waits for the operator.
     pub(super) fn review_refusals(&mut self, catalog: &Catalog) -> Result<(), Error> {
         if self.run.shared.refusals.lock().fit_to(catalog) {
             self.run.ask(ShowFile)?;
@@ -183,7 +183,8 @@ impl Audit<'_> {
             self.warn_others(subject, &census);
             let count = census.count(&census.rows[0]);
             if count.is_majority()
-                && (count.against > 0 || is_tentative && self.has_rows_of_one(subject, &census)?)
+                && (count.against > 0 || is_tentative)
+                && self.has_rows_of_one(subject, &census)?
             {
                 self.place.hurry();
                 self.accept(table)?;
@@ -197,12 +198,13 @@ impl Audit<'_> {
         REST + RECOUNT_FOR_MEMBER * self.peers.len() as u32
     }
 
-    /// Compares the whole table with a member that the census has heard. A row that differs is counted, and
-    /// may become the witness.
+    /// Compares the whole table with a member on this node's side, which serves it if any does. A row that
+    /// differs is counted, and may become the witness.
     fn has_rows_of_one(&mut self, subject: Subject, census: &Census) -> Result<bool, Error> {
         let disputes = self.run.shared.disputes.lock();
-        let serving = census.rows[0].agrees.keys().filter(|peer| !disputes.is_refusing(**peer));
-        let (peer, mut after) = (fastrand::choice(Vec::from_iter(serving.copied())), Bound::new());
+        let side = census.rows[0].agrees.iter().filter(|it| *it.1).map(|it| *it.0);
+        let peer = side.min_by_key(|it| (disputes.is_refusing(*it), fastrand::u64(..)));
+        let mut after = Bound::new();
         drop(disputes);
         while let Some(peer) = peer.filter(|_| self.is_active() && self.orders.is_empty()) {
             let Some((until, keys)) = self.unequal_rows(peer, subject, &after)? else { break };

@@ -2,7 +2,8 @@
 //! `INSERT` unless that key had no row.
 //!
 //! The rows are imported like any others, so they need not fit in one transaction. Only the deletes that
-//! such an import does not make up for are sent, and those go first.
+//! such an import does not make up for are sent, and those go first. A row that the file has is deleted only if the
+//! file has all its columns.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
@@ -22,7 +23,11 @@ use super::trial;
 use super::unique::Present;
 
 /// The deletes, by table.
-pub struct Displaced(BTreeMap<String, Vec<Delete>>);
+pub struct Displaced {
+    deletes: BTreeMap<String, Vec<Delete>>,
+    /// The tables that have gained a column since, whose values a delete would lose.
+    widened: BTreeSet<String>,
+}
 
 struct Delete {
     sql: String,
@@ -36,12 +41,16 @@ pub fn is_named_so(path: &Path) -> bool {
 }
 
 impl Displaced {
-    /// Puts the rows into a private SQLite file.
-    pub fn stage(path: &Path, live: &Catalog, database: &Path) -> Result<Self> {
-        let (bytes, conn) = (std::fs::read(path)?, script::open(database)?);
-        let text = decode_text(bytes)?;
+    /// Puts the rows into a private SQLite file. Gives `None` for any other script, which must create a table
+    /// before it deletes from it.
+    pub fn stage(path: &Path, live: &Catalog, database: &Path) -> Result<Option<Self>> {
+        let Ok(text) = decode_text(std::fs::read(path)?) else { return Ok(None) };
         let tokens = tokenize(&text);
         let mut statements = lexer::statements(&tokens).peekable();
+        if !statements.peek().is_some_and(|it| starts_with(it, &["DELETE", "FROM"])) {
+            return Ok(None);
+        }
+        let (conn, mut widened) = (script::open(database)?, BTreeSet::new());
         let (mut deletes, mut created) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         let text_of = |tokens: &[Token]| &text[tokens[0].offset..tokens[tokens.len() - 1].end()];
         conn.execute_batch("BEGIN")?;
@@ -52,7 +61,13 @@ impl Displaced {
             let own = Delete { sql: text_of(delete).to_owned(), had_row: insert.is_some() };
             deletes.entry(table.name.clone()).or_default().push(own);
             if let Some(insert) = insert.filter(|_| created.insert(&table.name)) {
-                create(&conn, table, &columns_of(insert)).with_context(line)?;
+                let columns = columns_of(insert);
+                create(&conn, table, &columns).with_context(line)?;
+                let is_lacked =
+                    |name: &String| !columns.iter().any(|it| it.eq_ignore_ascii_case(name));
+                if trial::stored_columns(table).iter().any(is_lacked) {
+                    widened.insert(table.name.clone());
+                }
             }
             for statement in [delete].into_iter().chain(insert) {
                 if created.contains(&table.name) {
@@ -65,7 +80,7 @@ impl Displaced {
             create(&conn, table, &trial::stored_columns(table))?;
         }
         conn.execute_batch("COMMIT")?;
-        Ok(Self(deletes))
+        Ok(Some(Self { deletes, widened }))
     }
 
     /// Leaves only the fleet's rows that will stay, whose unique values the file's must not have.
@@ -75,7 +90,9 @@ impl Displaced {
         live: &Catalog,
     ) -> Result<()> {
         for (name, rows) in present {
-            let Some((table, deletes)) = live.table(name).zip(self.0.get(name)) else { continue };
+            let Some((table, deletes)) = live.table(name).zip(self.deletes.get(name)) else {
+                continue;
+            };
             let (conn, columns) = (script::open("".as_ref())?, trial::stored_columns(table));
             create(&conn, table, &columns)?;
             let marks = vec!["?"; columns.len()].join(", ");
@@ -87,7 +104,9 @@ impl Displaced {
                     insert.insert(params_from_iter(row.iter().map(|it| as_sqlite(it.as_ref()))))?,
                 );
             }
-            deletes.iter().try_for_each(|it| conn.execute_batch(&it.sql).map_err(briefly))?;
+            let mut deletes =
+                deletes.iter().filter(|it| !it.had_row || !self.widened.contains(name));
+            deletes.try_for_each(|it| conn.execute_batch(&it.sql).map_err(briefly))?;
             let mut select = conn.prepare(&format!("SELECT _rowid_ FROM {}", quote(name)))?;
             let kept: BTreeSet<i64> =
                 select.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
@@ -102,13 +121,15 @@ impl Displaced {
         for table in &source.tables {
             let Some(target) = live.table(&table.name) else { continue };
             let mut sender = Sender::new(client, target.is_linearizable());
-            for delete in self.0.get(&table.name).into_iter().flatten().filter(|it| !it.had_row) {
+            for delete in
+                self.deletes.get(&table.name).into_iter().flatten().filter(|it| !it.had_row)
+            {
                 sender.send(Statement::new(&delete.sql, Vec::new()), 1).await?;
             }
             let unique = Vec::from_iter(
                 table.columns.iter().filter(|it| is_in_unique_index(live, target, it)).cloned(),
             );
-            if !unique.is_empty() {
+            if !unique.is_empty() && !self.widened.contains(&target.name) {
                 let each = |names: &[String], test: &str| {
                     all_of(&Vec::from_iter(names.iter().map(|it| format!("{} {test}", quote(it)))))
                 };

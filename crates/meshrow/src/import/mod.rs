@@ -74,7 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let copy = scratch.path().join("rescued.db");
         let unreadable = || format!("cannot read {}", args.file.display());
         let stage = || Displaced::stage(&input.path, &live, &copy).with_context(unreadable);
-        let displaced = displaced::is_named_so(&args.file).then(stage).transpose()?;
+        let displaced = displaced::is_named_so(&args.file).then(stage).transpose()?.flatten();
         let source = match displaced {
             Some(_) => Source::open(&copy, &args.tables, State::JustMade),
             None => open(&args, &live, &input.path, &copy),

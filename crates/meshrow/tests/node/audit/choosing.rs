@@ -107,6 +107,41 @@ fn an_import_of_displaced_rows_deletes_nothing_if_another_row_has_claimed_one_of
     assert_eq!(node.rows("SELECT id FROM t ORDER BY id"), json!([[1], [3]]));
 }
 
+#[test]
+fn an_import_of_displaced_rows_keeps_a_column_that_was_added_since() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, file) = (fleet.n(0), fleet.dir().join("displaced-1.sql"));
+    let columns = "id INT PRIMARY KEY, ip UNIQUE, added";
+    node.migrate(&format!("CREATE TABLE t ({columns}) WITH (consistency = 'linearizable')")).ok();
+    node.write("INSERT INTO t VALUES (1, 'a', 'kept'), (2, 'b', 'kept'), (3, 'c', 'gone')").ok();
+    let import = |ips: [&str; 2]| {
+        let line = |(id, ip)| {
+            format!(
+                "DELETE FROM t WHERE id = {id}; INSERT INTO t (id, ip) VALUES ({id}, '{ip}');\n"
+            )
+        };
+        let lines = String::from_iter((1..).zip(ips).map(line));
+        std::fs::write(&file, lines + "DELETE FROM t WHERE id = 3;").unwrap();
+        run(&node, &["import", file.to_str().unwrap(), "--replace"])
+    };
+    let all = || node.rows("SELECT * FROM t ORDER BY id");
+    // Only a delete could make room for a swap.
+    let (before, said) = (all(), String::from_utf8(import(["b", "a"]).stderr).unwrap());
+    assert!(said.contains("nothing was imported") && said.contains("UNIQUE"), "{said}");
+    assert_eq!(all(), before);
+    assert!(import(["c", "a"]).status.success());
+    assert_eq!(all(), json!([[1, "c", "kept"], [2, "a", "kept"]]));
+}
+
+#[test]
+fn any_other_script_that_is_named_like_displaced_rows_is_imported_as_a_script() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, file) = (fleet.n(0), fleet.dir().join("displaced-2024.sql"));
+    std::fs::write(&file, "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1);").unwrap();
+    assert!(run(&node, &["import", file.to_str().unwrap()]).status.success());
+    assert_eq!(node.rows("SELECT * FROM t"), json!([[1]]));
+}
+
 /// A consumer may have read the wrong rows on one node, and follow the feed on any other.
 #[test]
 fn a_choice_is_a_gap_in_every_feed_that_follows_its_table() {

@@ -232,6 +232,10 @@ impl History {
                 None => note.contains(LATE),
             };
             assert!(done.absent.is_empty() && done.notes.iter().all(is_expected));
+            if done.written.is_none() {
+                assert_eq!(has_note(&done, LATE), !done.left.is_empty(), "{done:?}");
+                done.left.iter().for_each(|it| self.world.borrow().assert_is_late(target, it));
+            }
             let whole =
                 done.left.iter().filter(|it| it.columns.is_empty() && has_note(&done, LOSES));
             self.world.borrow_mut().kept.extend(whole.filter_map(|it| it.key[0].as_i64()));

@@ -11,6 +11,7 @@ use meshrow_core::txn::Undo;
 use meshrow_core::writer::Storage;
 use meshrow_history::Entry;
 use meshrow_history::undo::Cells;
+use meshrow_model::LeftAlone;
 
 use crate::node::{Node, Write, shown};
 
@@ -214,6 +215,25 @@ impl World {
             let is_lost = writes(effect) && last.is_some_and(|it| **it.0 == written);
             assert!(!is_lost, "{effect:?} loses {written}:\n{}", self.story(&effect.key));
         }
+    }
+
+    /// A repeat of the undo of `target` may list only a row that is gone, with a client's update of it that came
+    /// after that undo.
+    pub fn assert_is_late(&self, target: HlcTimestamp, listed: &LeftAlone) {
+        let key = [listed.key[0].as_i64().unwrap().into()];
+        let told = self.nodes.iter().flat_map(|it| &it.told);
+        let mut later = told.filter(|it| *it.0 > self.asked[&target].0);
+        let is_updated = later.any(|(stamp, effects)| {
+            listed.written_by == Some(stamp.to_string())
+                && effects.iter().any(|it| it.key == key && it.op == Op::Update)
+        });
+        let at = self.nodes.iter().position(|it| it.told.contains_key(&target)).unwrap();
+        let is_gone = self.nodes[at].row(&key).is_none();
+        assert!(
+            is_updated && is_gone,
+            "{listed:?} is not late for {target}:\n{}",
+            self.story(&key)
+        );
     }
 
     fn story(&self, key: &[Value]) -> String {

@@ -107,14 +107,19 @@ fn a_short_log_without_a_catalog_is_replayed_if_there_was_no_fork() {
     assert_eq!(fleet.n(2).rows("SELECT value FROM items WHERE id = 11"), json!([["wanted"]]));
 }
 
-/// n2 is cut off, and the fleet holds its report from after the last schema change.
-fn with_n2_cut_off_after_a_seal() -> TestFleet {
+fn with_all_sealed() -> TestFleet {
     let fleet = TestFleet::up(3, 1);
     crate::members::await_voters(&fleet, 3);
     fleet.n(0).write("INSERT INTO items VALUES (1, 'old'), (2, 'old')").ok();
     fleet.n(0).write("DELETE FROM items WHERE id = 2").ok();
     fleet.converge();
     (0..3).for_each(|at| crate::catch_up::await_seal(&fleet.n(at)));
+    fleet
+}
+
+/// n2 is cut off, and the fleet holds its report from after the last schema change.
+fn with_n2_cut_off_after_a_seal() -> TestFleet {
+    let fleet = with_all_sealed();
     fleet.partition("n2").unwrap();
     fleet
 }
@@ -126,6 +131,21 @@ fn a_short_log_without_catalog_or_digests_is_replayed_if_the_fleet_has_kept_its_
     drop_digests_from_identity(&fleet);
     salvage_and_replay(&fleet);
     assert_eq!(fleet.n(2).rows("SELECT value FROM items WHERE id = 11"), json!([["wanted"]]));
+}
+
+#[test]
+#[should_panic(expected = "not even force replays it")]
+fn known_issue_that_a_short_log_without_catalog_or_digests_fits_no_table_before_the_next_seal() {
+    let fleet = with_all_sealed();
+    // No write awaits a seal, so n2 gets this schema and does not report that.
+    fleet.n(0).migrate("CREATE TABLE routes (id INTEGER PRIMARY KEY, port)").ok();
+    fleet.converge();
+    fleet.partition("n2").unwrap();
+    stop_with_a_short_log(&fleet, "INSERT INTO items VALUES (11, 'wanted')");
+    drop_digests_from_identity(&fleet);
+    salvage_and_replay(&fleet);
+    let rows = fleet.n(2).rows("SELECT value FROM items WHERE id = 11");
+    assert_eq!(rows, json!([["wanted"]]), "not even force replays it");
 }
 
 #[test]

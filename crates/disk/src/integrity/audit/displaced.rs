@@ -53,6 +53,9 @@ pub fn keep_disputed(
     for table in catalog.tables.iter().filter(is_refused) {
         let Some(theirs) = draft.catalog().table_by_id(table.id) else { continue };
         let columns = Vec::from_iter(stored(theirs).map(|it| it.id));
+        // The file is imported into the draft's schema, in which a name may have passed to another table or column.
+        let mut shared = theirs.clone();
+        shared.columns.retain(|it| stored(table).any(|own| own.id == it.id));
         let sql = format!("SELECT {} FROM main.{}", names(table), quote(&table.name));
         let mut select = live.connection().prepare(&sql)?;
         let (mut rows, mut lines, mut count) = (select.query([])?, String::new(), 0);
@@ -63,7 +66,9 @@ pub fn keep_disputed(
             let part = |it: &Column| own.iter().find(|cell| cell.0 == it.id).map(|it| it.1.clone());
             let key = Vec::from_iter(table.key_columns().filter_map(part));
             if let Some(row) = disputed(own, held, draft.inspect(table.id, &key)?, &columns) {
-                describe(&mut lines, table, &key, Some(&row));
+                let value = |it: &Column| Some(row.iter().find(|own| own.0 == it.id)?.1.clone());
+                let row = Vec::from_iter(stored(&shared).filter_map(value));
+                describe(&mut lines, &shared, &key, Some(&row));
                 count += 1;
             }
             if lines.len() >= LOT_BYTES {
@@ -75,7 +80,7 @@ pub fn keep_disputed(
             tracing::error!(
                 "a snapshot replaces {count} rows of {}, which this node refuses. Its own may be \
                  the right ones, and are kept in {}",
-                table.name,
+                shared.name,
                 file.display()
             );
         }
@@ -90,7 +95,7 @@ fn disputed(
     held: &FleetState,
     (theirs, versions): (Option<Vec<Value>>, RowVersions),
     columns: &[ColumnId],
-) -> Option<Vec<Value>> {
+) -> Option<Vec<(ColumnId, Value)>> {
     let is_lacked = |stamp: HlcTimestamp| !held.holds(stamp);
     if is_lacked(versions.life.since) {
         return None;
@@ -104,7 +109,7 @@ fn disputed(
             differs |= *own != value;
         }
     }
-    differs.then(|| own.into_iter().map(|it| it.1).collect())
+    differs.then_some(own)
 }
 
 /// Appends and syncs.

@@ -1,6 +1,7 @@
 //! What a node that refuses a table still does, and what it does not.
 
 use std::io::{BufRead, BufReader};
+use std::process::Command;
 use std::time::Duration;
 
 use meshrow_fleet::Verb;
@@ -8,8 +9,8 @@ use serde_json::json;
 use tokio_postgres::SimpleQueryMessage;
 
 use super::{ALL, WRONG, await_refusals, choose, damage, filled, refuses, start};
-use crate::catch_up::counter;
-use crate::harness::{TestFleet, eventually};
+use crate::catch_up::{counter, leave_only_a_snapshot, write_much};
+use crate::harness::{BINARY, TestFleet, eventually};
 use crate::live::open;
 
 const REFUSAL: &str = "refuses the table items";
@@ -140,4 +141,34 @@ fn a_joiner_gets_nothing_from_either_side_of_a_tie_until_one_is_chosen() {
     choose(&fleet.n(0), "n1");
     joiner.await_health();
     assert_eq!(joiner.rows(ALL), json!([[1, 1]]));
+}
+
+#[test]
+fn rows_that_a_snapshot_displaces_follow_the_renames_that_it_brings() {
+    let fleet = filled(3, 2);
+    let node = fleet.n(0);
+    damage(&fleet, &[2], "UPDATE items SET value = 'right'");
+    await_refusals(&fleet, &[2]);
+    fleet.kill("n2").unwrap();
+    write_much(&node, 100, 75);
+    node.migrate("ALTER TABLE items RENAME value TO former").ok();
+    node.migrate("ALTER TABLE items RENAME TO earlier").ok();
+    node.migrate("CREATE TABLE items (id INTEGER PRIMARY KEY, value)").ok();
+    let token = node.write("INSERT INTO items VALUES (1, 0)").token();
+    fleet.n(1).rows_after(&token, ALL);
+    leave_only_a_snapshot(&fleet);
+    start(&fleet, 2);
+    eventually("it has a snapshot", || counter(&fleet.n(2), "snapshots_installed") > 0);
+
+    let files = std::fs::read_dir(fleet.node("n2").unwrap().dir).unwrap();
+    let mut files = files.map(|it| it.unwrap().path().display().to_string());
+    let file = files.find(|it| it.contains("/displaced-")).expect("its rows are gone");
+    let import = ["import", &file, "--replace", "--url", &node.url];
+    let done = Command::new(BINARY).args(import).output().unwrap();
+    assert!(done.status.success(), "{done:?}");
+    assert_eq!(node.rows(ALL), json!([[1, 99]]));
+    assert_eq!(
+        node.rows("SELECT former FROM earlier WHERE id < 100"),
+        json!([["right"], ["right"]])
+    );
 }

@@ -2,7 +2,7 @@
 
 use meshrow_values::Type;
 
-use crate::lexer::{Token, quote, render, tokenize};
+use crate::lexer::{Token, closing, quote, render, tokenize};
 use crate::syntax::{IndexSyntax, Tokens};
 use crate::{Affinity, Catalog, Column, Index, Table, TableText, TypeName};
 
@@ -79,31 +79,55 @@ impl<'c> UniqueKey<'c> {
         self.columns.iter().map(|it| it.0).filter(is_loose)
     }
 
+    /// The columns that decide whether a row is in it, and under what values.
+    pub fn inputs(&self, table: &'c Table) -> Vec<&'c Column> {
+        let tokens = tokenize(self.index.map_or("", |it| &it.sql));
+        match IndexSyntax::of(&tokens) {
+            Ok(it) => table.read_by(&[&it.terms.concat(), it.condition].concat()),
+            Err(_) => table.key_columns().collect(),
+        }
+    }
+
     /// A query that takes a row's primary key. It finds any other row that has the same values here, but for bytes
-    /// that are stored as another type. There is none if no column has bytes, or a term is an expression.
+    /// that are stored as another type. There is none if no term has or reads bytes.
     pub fn twin_query(&self, table: &'c Table) -> Option<String> {
-        (!self.has_expression && self.columns.iter().any(|it| it.0.is_bytes())).then_some(())?;
-        let condition = match self.index.filter(|_| self.is_partial) {
-            Some(index) => render(IndexSyntax::of(&tokenize(&index.sql)).ok()?.condition),
-            None => "1".into(),
-        };
+        let tokens = tokenize(self.index.map_or("", |it| &it.sql));
+        let (terms, condition) =
+            IndexSyntax::of(&tokens).map(|it| (it.terms, it.condition)).unwrap_or_default();
+        let columns = self.columns.iter().map(|(column, collation)| {
+            (quote(&column.name), collation.clone(), column.is_bytes(), false)
+        });
+        let (mut compared, mut shown) = (Vec::from_iter(columns), String::from("*"));
+        for term in terms.into_iter().filter(|it| table.column_in(it).is_none()) {
+            let name = format!("meshrow_term_{}", compared.len());
+            shown += &format!(", {} AS {name}", render(term));
+            let is_bytes = table.read_by(term).into_iter().any(Column::is_bytes);
+            compared.push((name, quote(&collation_of(term)), is_bytes, true));
+        }
+        compared.iter().any(|it| it.2).then_some(())?;
         let primary = Self::primary(table).columns.into_iter();
         let own = primary.map(|it| format!("a.{} = ? COLLATE {}", quote(&it.0.name), it.1));
         let (mut tests, mut differences) = (Vec::from_iter(own), Vec::new());
-        for (column, collation) in &self.columns {
-            let [a, b] = ["a", "b"].map(|row| format!("{row}.{}", quote(&column.name)));
+        for (name, collation, is_bytes, is_expression) in compared {
+            let [a, b] = ["a", "b"].map(|row| format!("{row}.{name}"));
             let is_equal = format!("{b} = {a} COLLATE {collation}");
             differences.push(format!("NOT {is_equal}"));
-            tests.push(match column.is_bytes() {
+            let mut is_alike = format!("CAST({b} AS BLOB) = CAST({a} AS BLOB)");
+            if is_expression {
+                // It may give 1 for one row and '1' for another, neither of which is bytes.
+                is_alike += &format!(" AND 'blob' IN (typeof({a}), typeof({b}))");
+            }
+            tests.push(match is_bytes {
                 // The list lets it use the index.
                 true => format!(
                     "{b} COLLATE {collation} IN (CAST({a} AS BLOB), CAST({a} AS TEXT), CAST({a} AS NUMERIC), {a})
-                     AND ({is_equal} OR CAST({b} AS BLOB) = CAST({a} AS BLOB))"
+                     AND ({is_equal} OR {is_alike})"
                 ),
                 false => is_equal,
             });
         }
-        let rows = format!("(SELECT * FROM {} WHERE {condition})", quote(&table.name));
+        let condition = if condition.is_empty() { "1".into() } else { render(condition) };
+        let rows = format!("(SELECT {shown} FROM {} WHERE {condition})", quote(&table.name));
         let (tests, differs) = (tests.join(" AND "), differences.join(" OR "));
         Some(format!("SELECT 1 FROM {rows} a CROSS JOIN {rows} b WHERE {tests} AND ({differs})"))
     }
@@ -128,6 +152,27 @@ impl Column {
 }
 
 impl Table {
+    /// The column that an index's term is, if it is no expression.
+    fn column_in(&self, term: Tokens) -> Option<&Column> {
+        let name = column_in(term)?.0;
+        self.columns.iter().find(|it| it.name.eq_ignore_ascii_case(&name))
+    }
+
+    /// The columns that these tokens name, and those from which they are generated.
+    fn read_by(&self, tokens: Tokens) -> Vec<&Column> {
+        let named =
+            |tokens: Tokens| Vec::from_iter(tokens.chunks(1).filter_map(|it| self.column_in(it)));
+        let (mut found, mut waiting) = (Vec::<&Column>::new(), named(tokens));
+        while let Some(column) = waiting.pop() {
+            if found.iter().all(|it| it.id != column.id) {
+                found.push(column);
+                let sql = column.generated.and_then(|_| self.generation(&column.name));
+                waiting.extend(named(&tokenize(&sql.unwrap_or_default())));
+            }
+        }
+        found
+    }
+
     /// Whether SQLite takes the column's type for one of numbers, only because it does not know it.
     pub(crate) fn mistakes_for_numbers(&self, column: &Column) -> bool {
         // The values of these never look like numbers.
@@ -147,6 +192,38 @@ fn column_in(term: Tokens) -> Option<(String, Option<String>)> {
         }
         [open, inner @ .., close] if open.is("(") && close.is(")") => column_in(inner),
         _ => None,
+    }
+}
+
+/// What an index compares an expression by. A `COLLATE` counts only if it applies to the whole.
+fn collation_of(term: Tokens) -> String {
+    match term {
+        [open, inner @ .., _] if open.is("(") && closing(term, 0) == Some(term.len() - 1) => {
+            collation_of(inner)
+        }
+        [inner @ .., word, name] if word.is("COLLATE") && is_operand(inner) => name.unquoted(),
+        _ => "BINARY".into(),
+    }
+}
+
+/// Whether an expression binds more tightly than `COLLATE`.
+fn is_operand(tokens: Tokens) -> bool {
+    let closes = |open| closing(tokens, open) == Some(tokens.len() - 1);
+    match tokens {
+        [_] => true,
+        [inner @ .., word, _] if word.is("COLLATE") => is_operand(inner),
+        [sign, rest @ ..] if sign.is_any(&["+", "-", "~"]) => is_operand(rest),
+        [first, ..] if first.is("(") => closes(0),
+        [first, ..] if first.is("CASE") => {
+            let mut depth = 0;
+            let end = tokens.iter().position(|it| {
+                depth += i32::from(it.is("CASE")) - i32::from(it.is("END"));
+                depth == 0
+            });
+            end == Some(tokens.len() - 1)
+        }
+        [name, open, ..] => !name.is("NOT") && open.is("(") && closes(1),
+        _ => false,
     }
 }
 

@@ -275,6 +275,31 @@ fn greatest_compares_a_views_times_among_text_as_times() {
 }
 
 #[test]
+fn bytes_have_one_owner_in_a_generated_column_and_beside_an_expression() {
+    let (_cluster, mut client) = start();
+    for sql in [
+        "SET meshrow.dialect = sqlite",
+        "CREATE TABLE made (owner TEXT PRIMARY KEY, raw BLOB, hash BLOB AS (raw) STORED UNIQUE)
+         WITH (consistency = 'linearizable');
+         CREATE TABLE zoned (owner TEXT PRIMARY KEY, hash BLOB, zone TEXT)
+         WITH (consistency = 'linearizable');
+         CREATE UNIQUE INDEX one ON zoned (hash, lower(zone))",
+        "INSERT INTO made (owner, raw) VALUES ('ann', x'616263'), ('bob', NULL)",
+        "INSERT INTO zoned VALUES ('ann', x'616263', 'eu'), ('bob', 'abc', 'us')",
+    ] {
+        client.simple(sql).unwrap();
+    }
+    for sql in [
+        "UPDATE made SET raw = 'abc' WHERE owner = 'bob'",
+        "INSERT INTO zoned VALUES ('dan', 'abc', 'EU')",
+        "UPDATE zoned SET zone = 'EU' WHERE owner = 'bob'",
+    ] {
+        let error = format!("{:?}", client.simple(sql).err());
+        assert!(error.contains("23505"), "{sql}: {error}");
+    }
+}
+
+#[test]
 fn a_unique_blob_column_takes_text_but_not_beside_the_same_bytes() {
     let (_cluster, mut client) = start();
     for sql in [

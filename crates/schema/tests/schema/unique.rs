@@ -54,3 +54,38 @@ fn a_unique_column_gets_the_name_that_postgresql_would_give_it() {
     let cut = format!("{}_{}_key", &long[..29], &other[..29]);
     assert_eq!(unique_names(&node.catalog()), ["hosts_ip_key", "hosts_ip_key1", &cut]);
 }
+
+#[test]
+fn twins_are_found_through_the_index_whatever_its_terms() {
+    let (bytes, text) = ("x'616263'", "'abc'");
+    for (terms, first, second, are_twins) in [
+        ("made", (bytes, "eu"), (text, "us"), true),
+        ("hash, lower(zone)", (bytes, "eu"), (text, "EU"), true),
+        ("lower(zone), hash", (bytes, "eu"), (text, "EU"), true),
+        ("hash, lower(zone)", (bytes, "eu"), (text, "us"), false),
+        ("hash, trim(zone) COLLATE NOCASE", (bytes, "eu"), (text, "EU"), true),
+        ("hash, (+zone COLLATE NOCASE) DESC", (bytes, "eu"), (text, "EU"), true),
+        ("hash, '' || zone COLLATE NOCASE", (bytes, "eu"), (text, "EU"), false),
+        ("hash, CAST(zone AS TEXT)", (bytes, "eu"), (text, "EU"), false),
+        ("coalesce(hash, x'')", (text, "eu"), (bytes, "us"), true),
+        ("coalesce(hash, x'')", ("1", "eu"), ("'1'", "us"), false),
+    ] {
+        let node = Node::with(&format!(
+            "CREATE TABLE t (k INT PRIMARY KEY, hash BLOB, zone TEXT COLLATE NOCASE,
+             made BLOB AS (hash) STORED) WITH (consistency = 'linearizable');
+             CREATE UNIQUE INDEX one ON t ({terms})"
+        ));
+        let catalog = node.catalog();
+        let table = catalog.table("t").unwrap();
+        let key = catalog.unique_keys(table).last().unwrap();
+        assert!(key.inputs(table).iter().any(|it| it.name == "hash"), "{terms}");
+        assert!(key.inputs(table).iter().all(|it| it.name != "k"), "{terms}");
+        for (k, (hash, zone)) in [first, second].into_iter().enumerate() {
+            node.run(&format!("INSERT INTO t (k, hash, zone) VALUES ({k}, {hash}, '{zone}')"));
+        }
+        let query = key.twin_query(table).expect(terms).replace('?', "1");
+        assert_eq!(!node.rows(&query).is_empty(), are_twins, "{terms}: {second:?}");
+        let plan = node.rows(&format!("EXPLAIN QUERY PLAN {query}")).join("\n");
+        assert!(!plan.contains("SCAN"), "{terms}: {plan}");
+    }
+}

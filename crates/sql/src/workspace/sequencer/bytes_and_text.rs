@@ -2,6 +2,7 @@
 
 use meshrow_core::rows::{self, Effect, Op};
 use meshrow_model::Code;
+use meshrow_schema::lexer::quote_text;
 use meshrow_schema::{Column, Table, UniqueKey};
 use rusqlite::params_from_iter;
 
@@ -31,15 +32,19 @@ fn check_key(
     effects: &[Effect],
 ) -> Result<()> {
     let Some(find_twin) = key.twin_query(table) else { return Ok(()) };
-    let is_in_key = |id| key.columns.iter().any(|it| it.0.id == id);
-    let may_claim = |it: &&Effect| {
-        it.op == Op::Insert || key.is_partial || it.cells.iter().any(|it| is_in_key(it.0))
-    };
+    let inputs = key.inputs(table);
+    let is_input = |id| inputs.iter().any(|it| it.id == id);
+    let may_claim = |it: &&Effect| it.op == Op::Insert || it.columns().any(is_input);
     for effect in effects.iter().filter(may_claim) {
         let row = params_from_iter(effect.key.iter().map(bound));
         if workspace.conn.prepare_cached(&find_twin)?.exists(row)? {
             let names = key.columns.iter().map(|it| format!("{}.{}", table.name, it.0.name));
-            let error = format!("UNIQUE constraint failed: {}", Vec::from_iter(names).join(", "));
+            // These are SQLite's words, from which the PostgreSQL port takes the constraint's name.
+            let names = match key.index.filter(|_| key.has_expression) {
+                Some(index) => format!("index {}", quote_text(&index.name)),
+                None => Vec::from_iter(names).join(", "),
+            };
+            let error = format!("UNIQUE constraint failed: {names}");
             return Err(Error::client(Code::Constraint, error));
         }
     }

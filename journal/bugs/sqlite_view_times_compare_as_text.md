@@ -16,6 +16,8 @@
 
 A choice now keeps the type only if each other branch is a constant, a parameter or such a column too. Beside plain text, nothing tells which value came from where. So a comparison with anything that may be spelt like a time gets `0A000`, until a cast says what is meant. `greatest`, `least` and `IN` follow the same rule.
 
+An independent test, run by a model, then found that such a constant kept its own spelling. So it sorted wrongly beside the view's times, and `EXCEPT` missed it. It now gets their spelling as it joins the choice, and prints in that form. `a_constant_that_joins_a_views_times_sorts_and_matches_as_one` shows it.
+
 **Cost.** Such a mix cannot be joined to a text column without `::text`.
 
 **Tests.** `greatest_compares_a_views_times_among_text_as_times` and `a_views_times_are_not_compared_once_they_are_mixed_with_a_text_column`.

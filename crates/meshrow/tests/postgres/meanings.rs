@@ -208,6 +208,34 @@ async fn times_among_other_text_in_a_view_compare_as_times() {
 }
 
 #[tokio::test]
+async fn a_constant_that_joins_a_views_times_sorts_and_matches_as_one() {
+    let (_cluster, client) = start().await;
+    let view = "SET meshrow.dialect = sqlite;
+        CREATE VIEW v AS SELECT host, ifnull(max(at), 'never') AS t FROM beats GROUP BY host
+            UNION ALL SELECT 'new', 'never'; RESET ALL";
+    client.batch_execute(view).await.unwrap();
+    let by_case = "CASE WHEN host = 'new' THEN '2027-01-05T06:00Z' ELSE t END";
+    let by_coalesce = "coalesce(nullif(t, 'never'), '2027-01-05T06:00Z')";
+    for seen in [by_case, by_coalesce] {
+        let sorted = format!("SELECT host FROM v ORDER BY {seen}");
+        assert_eq!(text(&client, &sorted).await, "new,dead,live", "{seen}");
+        let older = format!("SELECT host FROM v WHERE {seen} < (SELECT max({seen}) FROM v)");
+        assert_eq!(text(&client, &format!("{older} ORDER BY 1")).await, "dead,new", "{seen}");
+    }
+    for (set, hosts) in [
+        ("SELECT * FROM v EXCEPT SELECT 'dead', '2027-01-05T07:00Z'", "live,new"),
+        ("SELECT 'dead' AS host, '2027-01-05T07:00Z' INTERSECT SELECT * FROM v", "dead"),
+        ("SELECT * FROM v UNION SELECT 'dead', '2027-01-05T08:00+01'", "dead,live,new"),
+        ("SELECT * FROM v INTERSECT SELECT 'new', 'never'", "new"),
+    ] {
+        let sql = format!("SELECT host FROM ({set}) q ORDER BY 1");
+        assert_eq!(text(&client, &sql).await, hosts, "{set}");
+    }
+    let sql = "SELECT * FROM v INTERSECT SELECT 'dead', $1";
+    assert_eq!(client.query(sql, &[&"2027-01-05T07:00Z"]).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
 async fn a_views_times_are_not_compared_once_they_are_mixed_with_a_text_column() {
     let (_cluster, client) = start().await;
     let view = "SET meshrow.dialect = sqlite;

@@ -118,7 +118,9 @@ impl Translator<'_> {
     pub(super) fn unify(&mut self, terms: Vec<Term>) -> Result<Vec<Term>> {
         let kind = common_kind(terms.iter().map(|term| term.kind))?;
         let (padding, among) = (Padding::of_choice(&terms), Among::of_choice(&terms, kind));
-        let terms = terms.into_iter().map(|term| self.as_choice(term, kind, padding));
+        let terms = terms.into_iter().map(|term| {
+            self.as_branch(term, among).and_then(|it| self.as_choice(it, kind, padding))
+        });
         let terms = terms.collect::<Result<Vec<_>>>()?;
         let is_whole = terms.iter().all(|term| term.is_whole);
         Ok(terms.into_iter().map(|term| Term { is_whole, among, ..term }).collect())

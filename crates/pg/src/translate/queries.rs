@@ -241,8 +241,10 @@ impl Translator<'_> {
             let kind = common_kind([one.term.kind, other.term.kind])?;
             let padding = Padding::of_choice([&one.term, &other.term]);
             let among = Among::of_choice([&one.term, &other.term], kind);
-            one.term = Term { among, ..self.as_choice(one.term.clone(), kind, padding)? };
-            other.term = self.as_choice(other.term.clone(), kind, padding)?;
+            for side in [&mut one.term, &mut other.term] {
+                let branch = self.as_branch(side.clone(), among)?;
+                *side = Term { among, ..self.as_choice(branch, kind, padding)? };
+            }
             one.term.not_null &= other.term.not_null;
             one.term.is_whole &= other.term.is_whole;
             if word != "UNION ALL" {

@@ -32,6 +32,10 @@ impl Among {
         kind
     }
 
+    fn read(self, term: &Term) -> String {
+        format!("pg_regular_if_valid({}, {})", term.sql, self.kind().oid())
+    }
+
     /// Whether `value` is text that may be spelt like one of these.
     fn may_meet(self, value: &Term) -> bool {
         let is_valid = |text: &str| meshrow_values::normalise(&text.into(), self.kind()).is_ok();
@@ -63,21 +67,34 @@ impl Translator<'_> {
     ) -> Result<()> {
         // The schema's own rules convert the constants of a view.
         let Some(among) = column.among.filter(|_| !self.is_stored) else { return Ok(()) };
-        let read = |it: &Term| format!("pg_regular_if_valid({}, {})", it.sql, among.kind().oid());
         for value in values.into_iter().filter(|it| among.may_meet(it)) {
             if [Some(among), value.among].iter().any(|it| matches!(it, Some(Among::Beside(_)))) {
                 return inexact();
             }
-            *value = self.coerce(value.clone(), Type::Text)?;
-            value.sql = read(value);
-            if value.text().is_some() {
-                value.origin = Origin::Computed;
-            }
+            *value = self.read_as(among, value.clone())?;
             if column.among.take().is_some() {
-                column.sql = read(column);
+                column.sql = among.read(column);
             }
         }
         Ok(())
+    }
+
+    fn read_as(&mut self, among: Among, value: Term) -> Result<Term> {
+        let mut value = self.coerce(value, Type::Text)?;
+        value.sql = among.read(&value);
+        if value.text().is_some() {
+            value.origin = Origin::Computed;
+        }
+        Ok(value)
+    }
+
+    /// Spells a constant or a parameter as the other branches of its choice spell their times, so that the result
+    /// also sorts and groups by them.
+    pub(super) fn as_branch(&mut self, term: Term, among: Option<Among>) -> Result<Term> {
+        match among.filter(|it| !self.is_stored && is_fixed(&term) && it.may_meet(&term)) {
+            Some(among @ Among::Exactly(_)) => self.read_as(among, term),
+            _ => Ok(term),
+        }
     }
 
     /// For a `subject` that is compared with each of the `items`.

@@ -7,11 +7,14 @@ use minijinja::syntax::SyntaxConfig;
 
 /// The name of a filter for the operands of `~`, and of a method for what is sliced.
 pub const GUARD: &str = "meshrow_guard";
+/// The name of a filter that makes 0 of a NULL, and leaves all else as it is.
+pub const OR_ZERO: &str = "meshrow_or_zero";
 
 /// The source with guards. No line is added, so errors name the right one.
 pub fn add(source: &str, syntax: &SyntaxConfig) -> Result<String, Error> {
     let tokens = tokenize(source, false, syntax.clone()).collect::<Result<Vec<_>, _>>()?;
     let (filter, method) = (format!("|{GUARD} "), format!(".{GUARD}()"));
+    let or_zero = format!("|{OR_ZERO} ");
     let (mut additions, mut open) = (Vec::new(), Vec::new());
     for (at, (token, span)) in tokens.iter().enumerate() {
         let rest = &tokens[at + 1..];
@@ -27,10 +30,10 @@ pub fn add(source: &str, syntax: &SyntaxConfig) -> Result<String, Error> {
                 additions.extend(open.last_mut().and_then(Option::take).map(|it| (it, &*method)))
             }
             // A number that is only compared reaches no file, so a NULL may count as 0.
-            (Token::Pipe, [(Token::Ident("int" | "float"), name), (next, _), ..])
+            (Token::Pipe, [(Token::Ident("int" | "float"), _), (next, _), ..])
                 if is_comparison(next) =>
             {
-                additions.push((name.end_offset, "(0)"))
+                additions.push((span.start_offset, &*or_zero))
             }
             _ => {}
         }
@@ -43,7 +46,8 @@ pub fn add(source: &str, syntax: &SyntaxConfig) -> Result<String, Error> {
 
 /// A line without its guards, to show in an error.
 pub fn remove(line: &str) -> String {
-    line.replace(&format!("|{GUARD} "), "").replace(&format!(".{GUARD}()"), "")
+    let guards = [format!("|{GUARD} "), format!(".{GUARD}()"), format!("|{OR_ZERO} ")];
+    guards.iter().fold(line.to_owned(), |line, it| line.replace(it, ""))
 }
 
 fn is_comparison(token: &Token) -> bool {

@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use minijinja::value::{Kwargs, Object, ObjectRepr, Rest, ValueKind, ValueOrKwargs};
 use minijinja::{Environment, Error, ErrorKind, State, Value, filters, tests};
 
-use super::guards::GUARD;
+use super::guards::{GUARD, OR_ZERO};
 use super::render::invalid;
 
 const NULL: &str = "a value to print is NULL: test it with `is none`, or use coalesce()";
@@ -21,6 +21,7 @@ const MOST_DEPTH: usize = 16;
 
 pub fn set_up(environment: &mut Environment) {
     environment.add_filter(GUARD, |value: Value| check(&value).map(|()| value));
+    environment.add_filter(OR_ZERO, |it: Value| if it.is_none() { Value::from(0) } else { it });
     environment.set_unknown_method_callback(|_, value, name, _| match name {
         GUARD if value.is_none() => Err(invalid(NULL)),
         GUARD => Ok(value.clone()),
@@ -40,8 +41,24 @@ pub fn set_up(environment: &mut Environment) {
         ("trim", Value::from_function(filters::trim)),
         ("upper", Value::from_function(filters::upper)),
     ] {
+        let required = match name {
+            "format" => usize::MAX,
+            "replace" => 3,
+            _ => 1,
+        };
         environment.add_filter(name, move |state: &mut State, given: Rest<ValueOrKwargs>| {
-            spell(state, &filter, &given.into_values())
+            spell(state, &filter, &given.into_values(), required)
+        });
+    }
+    // These refuse a NULL themselves.
+    for (name, filter) in [
+        ("lines", Value::from_function(filters::lines)),
+        ("split", Value::from_function(filters::split)),
+    ] {
+        environment.add_filter(name, move |state: &mut State, given: Rest<ValueOrKwargs>| {
+            let given = given.into_values();
+            given.iter().filter(|it| it.kind() == ValueKind::Bytes).try_for_each(check)?;
+            filter.call(state, &given)
         });
     }
     for (name, filter) in [
@@ -61,7 +78,7 @@ pub fn set_up(environment: &mut Environment) {
         ("endingwith", Value::from_function(tests::is_endingwith)),
     ] {
         environment.add_test(name, move |state: &mut State, given: Rest<ValueOrKwargs>| {
-            spell(state, &test, &given.into_values()).map(|it| it.is_true())
+            spell(state, &test, &given.into_values(), 2).map(|it| it.is_true())
         });
     }
 }
@@ -96,14 +113,32 @@ fn fault_in(value: &Value, depth: usize) -> Option<&'static str> {
 /// Runs a filter that makes text. As in SQL, it makes NULL of NULL.
 ///
 /// It may use only a part of what it is given, as `join(attribute=…)` does. So it gets a trap for each such cell.
-fn spell(state: &mut State, filter: &Value, given: &[Value]) -> Result<Value, Error> {
+/// After the `required` arguments, a NULL only leaves one out.
+fn spell(
+    state: &mut State,
+    filter: &Value,
+    given: &[Value],
+    required: usize,
+) -> Result<Value, Error> {
     if given.first().is_some_and(Value::is_none) {
         return Ok(Value::from(()));
     }
     let sprung = Arc::default();
-    let given = Vec::from_iter(given.iter().map(|it| with_traps(it.clone(), MOST_DEPTH, &sprung)));
+    let (required, optional) = given.split_at(required.min(given.len()));
+    let required = required.iter().map(|it| with_traps(it.clone(), MOST_DEPTH, &sprung));
+    let given = Vec::from_iter(required.chain(optional.iter().map(|it| as_option(it, &sprung))));
     let outcome = filter.call(state, &given);
     sprung.get().map_or(outcome, |why| Err(invalid(why)))
+}
+
+fn as_option(value: &Value, sprung: &Arc<OnceLock<&'static str>>) -> Value {
+    match value.as_object().and_then(|it| it.try_iter_pairs()) {
+        Some(pairs) if value.is_kwargs() => {
+            Kwargs::from_iter(pairs.map(|it| (it.0.to_string(), as_option(&it.1, sprung)))).into()
+        }
+        _ if value.is_none() => value.clone(),
+        _ => with_traps(value.clone(), MOST_DEPTH, sprung),
+    }
 }
 
 fn with_traps(value: Value, depth: usize, sprung: &Arc<OnceLock<&'static str>>) -> Value {

@@ -390,6 +390,30 @@ fn no_filter_or_operator_makes_text_or_a_number_of_a_null_whatever_else_its_line
     assert!(error.contains("{{ 'a' ~ it.w[:1] }}"), "{error}");
 }
 
+#[test]
+fn guards_refuse_bytes_and_leave_other_arguments_their_meaning() {
+    let fleet = TestFleet::up(1, 1);
+    let desk = Desk::at(&fleet.n(0));
+    for way in ["it.v | lines | first", "it.v | split(',') | first", "['a', 'b'] | join(it.v)"] {
+        let error =
+            render(&desk, "out", "x'61ff2c62'", &format!("{{{{ {way} }}}}")).expect_err(way);
+        assert!(error.contains("not UTF-8"), "{way}: {error}");
+    }
+    for way in ["it.v | int > 0", "it.v|float==0"] {
+        render(&desk, "out", "'high'", &format!("{{{{ {way} }}}}")).expect_err(way);
+    }
+    for (way, text) in [
+        ("['a', 'b'] | join(none)", "ab"),
+        ("['a', 'b'] | join(attribute=none)", "ab"),
+        ("' a' | trim(none)", "a"),
+        ("'a' | indent(2, none)", "a"),
+        ("'a,b c' | split(none) | last", "c"),
+        ("it.v|int==0", "True"),
+    ] {
+        assert_eq!(render(&desk, "out", "NULL", &format!("{{{{ {way} }}}}")).expect(way), text);
+    }
+}
+
 /// The last query's companion is in a stream of its own, which begins first. A proxy swaps two rows just while the
 /// queries' stream begins. It hides that from the other stream, as a node does that takes both writes in one step.
 #[test]

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use meshrow_fleet::Bottleneck;
+use meshrow_fleet::{Bottleneck, Cut, split_names};
 use serde_json::json;
 
 use super::{BUMP, decided, fleet, leader, with_hosts};
@@ -126,6 +126,34 @@ fn a_claim_that_runs_late_overwrites_no_later_write_of_its_node() {
     fleet.heal().unwrap();
     fleet.converge();
     assert_eq!(node.rows("SELECT n FROM counts"), json!([[100]]));
+}
+
+#[test]
+fn known_issue_that_an_unheard_claims_delete_beats_a_later_write_of_its_node() {
+    const PUT: &str = "INSERT INTO counts VALUES (1, 100) ON CONFLICT (k) DO UPDATE SET n = 100";
+    let fleet = fleet(3);
+    let (index, others) = follower_with_count(&fleet);
+    let (node, other) = (fleet.n(index), fleet.n((index + 1) % 3));
+    let has_row = |node: &Http| node.rows("SELECT n FROM counts") != json!([]);
+    // The claim must leave before its node misses the leader, which a busy machine can prevent.
+    let is_committed_unheard = |_| {
+        fleet.heal().unwrap();
+        decided(&node, "in touch", BUMP).ok();
+        fleet.converge();
+        node.write(PUT).ok();
+        fleet.converge();
+        let (from, to) = (split_names(&others), vec![format!("n{index}")]);
+        fleet.cut(Cut { from, to, one_way: true }).unwrap();
+        let request = node.agent.post(format!("{}/v1/transactions", node.url));
+        let claim = json!([BUMP, "DELETE FROM counts WHERE k = 1"]).to_string();
+        let reply = Reply::of(request.send(claim));
+        reply.body.contains("unknown_outcome") && has_row(&node) && !has_row(&other)
+    };
+    assert!((0..10).any(is_committed_unheard));
+    node.write(&PUT.replace("100", "200")).ok();
+    fleet.heal().unwrap();
+    fleet.converge();
+    assert!(!has_row(&node));
 }
 
 #[test]

@@ -61,7 +61,7 @@ C carries a deadline, 2 s after its node's clock, and the leader runs it in no b
 | Move the node's clock past the deadline | Stamps that are ahead [make new disks refuse keys](bugs/stamps_ahead_refuse_fresh_keys.md) |
 | Let the forwarder set the deadline when it sends | It needs a new message. The body can take one more field, which 0.6.0 ignores |
 
-So a confirmed write is never overwritten by an earlier claim of its node. But if both add 1, and C has committed unheard, one increment is lost, as between two nodes. That is the case of the proof.
+So a confirmed write is never overwritten by an earlier claim of its node. But if both add 1, and C has committed unheard, one increment is lost, as between two nodes. That is the case of the proof. And [C's delete still removes the row](bugs/late_claims_delete_beats_a_later_write.md).
 
 The order is not assured in four narrower cases, in which C merges as a peer's write does. The leader runs 0.6.0. The node restarts within those 2 s. Its clock is set back meanwhile. Or C has had to wait twice for large writes, or been late twice, and so has 40 s.
 

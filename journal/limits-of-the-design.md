@@ -158,6 +158,8 @@ Most of a region is cut off from all others. In one history the rest of the regi
 
 ## A wrapper that passes signals on
 
+This holds only while the guard does not trace its descendants, so the bug stays listed as open.
+
 `timeout` catches a signal and passes it to its job. A shell with a trap catches it, and does not. From outside both are a process that catches the signal and waits for a child, and `/proc` does not say what a handler will do. Under the shell, the guard must signal the job, or that would never stop. So it does under `timeout` too.
 
 Waiting to see would only move the doubt, since a job that has had the signal may take any time to end.

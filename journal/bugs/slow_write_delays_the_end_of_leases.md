@@ -14,4 +14,6 @@ Starting the slow write again would have kept one order for all. But on a node w
 
 On a node with 150,000 leased rows, leases ended 0.26 to 0.37 s after their TTL, beside updates and deletes of that table that took 12 to 23 s.
 
+**Still open.** Readers can therefore see a lease's rows go, and only later a slow write that has copied them. One order for all needs either the end to wait, as in 0.6.0, or the slow write to start again at each end. `known_issue_a_slow_write_goes_by_a_lease_that_readers_have_seen_end` shows it.
+
 **Tests.** `passing::a_lease_ends_beside_any_slow_write`, and on a process `leases::apart::a_slow_write_that_reads_leases_and_members_keeps_no_lease_from_ending`.

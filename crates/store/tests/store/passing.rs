@@ -762,3 +762,29 @@ fn a_lease_ends_beside_any_slow_write() {
         }
     }
 }
+
+#[test]
+fn known_issue_a_slow_write_goes_by_a_lease_that_readers_have_seen_end() {
+    let mut origin = Origin::new();
+    origin.migrate(
+        "CREATE TABLE leased (lease TEXT PRIMARY KEY REFERENCES meshrow_leases ON DELETE CASCADE)",
+    );
+    let tend = |origin: &mut Origin, sql: [&str; 2]| {
+        let schema = meshrow_store::Schema::new((**origin.node.db.catalog()).clone());
+        let statements = Statements::new(sql.map(Into::into).into(), schema, Caller::janitor());
+        origin.commit(Err(&Request::Statements(statements.unwrap()))).unwrap()
+    };
+    tend(
+        &mut origin,
+        ["INSERT INTO meshrow_leases VALUES ('a', '', 1)", "INSERT INTO leased VALUES ('a')"],
+    )
+    .unwrap();
+    let meanwhile = |origin: &mut Origin| {
+        if !origin.node.rows("leased").is_empty() {
+            tend(origin, ["DELETE FROM leased", "DELETE FROM meshrow_leases"]).unwrap();
+        }
+        assert!(origin.node.rows("leased").is_empty() && origin.node.rows("t").is_empty());
+    };
+    origin.write_slowly(&request(&["INSERT INTO t SELECT 9, count(*), 0 FROM leased"]), meanwhile);
+    assert_eq!(rows(origin.node.db.connection(), "t WHERE a = 1").len(), 1);
+}

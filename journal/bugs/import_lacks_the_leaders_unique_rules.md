@@ -13,6 +13,6 @@
 | Have a node try the rows | It takes no write of over 1 MiB, and keeps nothing between two trials |
 | Delete all rows that are in the way first | Their values would be free to claim during the whole import |
 
-**Limits.** Several hundred such rows take more than one transaction, so they are missing for a moment. If the import fails there, run it again. A file that lacks a column is still refused, since the delete would lose that column.
+**Limits.** Those rows [must fit in one transaction](import_deletes_swapped_rows.md). A file that lacks a column is still refused, since the delete would lose that column.
 
 **Tests.** `bytes_with_two_owners_stop_an_import_before_it_writes` and `a_backup_replaces_rows_whose_unique_values_have_moved_since`.

@@ -121,8 +121,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let (room, mut deletes) = (sender.room, deletes.into_iter());
             let mut send = async |batch, is_last: bool| {
                 if is_last && deletes.len() > 0 {
-                    // A few rows then lose their older forms and get their new ones in one transaction.
-                    sender.finish().await?;
+                    // Between a delete and its insert, a client could claim the row's values.
+                    sender.join(last.len() as u64).await?;
                     for delete in deletes.by_ref() {
                         sender.send(delete, 0).await?;
                     }

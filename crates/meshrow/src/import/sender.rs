@@ -23,6 +23,8 @@ pub struct Sender<'a> {
     pub room: usize,
     /// The next transaction, with its rows and its size.
     gathered: (Vec<Statement>, u64, usize),
+    /// It is sent only once it has this many rows, whatever its size.
+    least_rows: u64,
     /// Oldest first, each with its count of rows.
     under_way: VecDeque<(JoinHandle<Result<()>>, u64)>,
     /// How many have been committed.
@@ -33,13 +35,27 @@ impl<'a> Sender<'a> {
     pub fn new(client: &'a Client, is_linearizable: bool) -> Self {
         let (most_rows, room) =
             if is_linearizable { FOR_LEADER } else { (TRANSACTION.0, usize::MAX) };
-        let (gathered, under_way) = Default::default();
-        Self { client, most_rows, most_under_way: UNDER_WAY, room, gathered, under_way, rows: 0 }
+        let (gathered, least_rows, under_way, rows) = Default::default();
+        Self {
+            client,
+            most_rows,
+            most_under_way: UNDER_WAY,
+            room,
+            gathered,
+            least_rows,
+            under_way,
+            rows,
+        }
     }
 
     /// Makes each transaction wait for the one before it.
     pub fn keep_order(&mut self) {
         self.most_under_way = 0;
+    }
+
+    /// Puts all statements into one transaction, until they have this many `rows`. With fewer, none is sent.
+    pub async fn join(&mut self, rows: u64) -> Result<()> {
+        self.finish().await.inspect(|()| self.least_rows = rows)
     }
 
     /// The error may be an earlier insert's.
@@ -61,6 +77,10 @@ impl<'a> Sender<'a> {
     }
 
     fn start(&mut self) {
+        if self.gathered.1 < self.least_rows {
+            return;
+        }
+        self.least_rows = 0;
         let (statements, rows, _) = std::mem::take(&mut self.gathered);
         if !statements.is_empty() {
             self.under_way.push_back((tokio::spawn(insert(self.client.clone(), statements)), rows));

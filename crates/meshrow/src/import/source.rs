@@ -396,6 +396,13 @@ impl Batch {
         Ok(Some(batch))
     }
 
+    /// What a row adds to a statement's size.
+    pub fn size_of_row(row: &[ValueRef]) -> usize {
+        let mut own = Self::default();
+        own.push(row.iter().copied());
+        own.tuples.len() + own.params.iter().map(Value::size).sum::<usize>()
+    }
+
     /// Deletes the row that has these values in these columns.
     pub fn delete(table: &str, key: &[(&str, ValueRef)]) -> Statement {
         let mut own = Self::default();

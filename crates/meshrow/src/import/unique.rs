@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use meshrow_client::Statement;
 use meshrow_client::api::Value;
 use meshrow_schema::{Catalog, quote};
+use meshrow_store::MAX_FORWARDED_BYTES;
 use meshrow_values::as_sqlite;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ffi, params_from_iter};
@@ -14,12 +15,15 @@ use super::source::{Batch, Table, list};
 use super::trial::{insert_into, refusal, stored_columns, unique_indexes};
 use super::{overwriting, wide};
 
+/// The most rows that can be put off, and their size with their deletes. The rest of a claim is for its SQL.
+const MAX_PUT_OFF: (usize, usize) = (1200, MAX_FORWARDED_BYTES / 4 * 3);
+
 /// The rows that the fleet's table has, in its [stored columns](stored_columns). Beside each are the places and the
 /// real bytes of its texts that are not UTF-8.
 pub type Present = Vec<(Vec<Value>, Vec<(usize, Vec<u8>)>)>;
 
 /// The rows that need a unique value which one of the fleet's still has at their turn, as when two have swapped theirs.
-/// They are sent last, after the deletes of their own older forms.
+/// They are sent last, in one transaction with the deletes of their own older forms.
 #[derive(Default)]
 pub struct PutOff {
     /// By their places in the file's table.
@@ -144,11 +148,21 @@ impl Whole {
             }
         }
         drop(rows);
+        let mut size = deletes.iter().map(Statement::size).sum::<usize>();
         let mut rows = select.query([])?;
         while let Some(row) = rows.next()? {
             let values = cells(row);
             self.attempt(&values, true)?.map_or(Ok(()), |it| Err(refusal(&values, &it)))?;
+            size += Batch::size_of_row(&values);
         }
+        let (count, (most_rows, most_bytes)) = (self.put_off.len(), MAX_PUT_OFF);
+        ensure!(
+            deletes.is_empty() || count <= most_rows && size <= most_bytes,
+            "{count} rows need a UNIQUE value that another has in the fleet. They must change in one \
+             transaction, which takes at most {most_rows} rows and {} KiB. Delete the fleet's rows \
+             first, while no client claims their values",
+            most_bytes >> 10
+        );
         Ok(PutOff { rows: self.put_off.clone(), deletes })
     }
 }

@@ -146,6 +146,36 @@ fn a_backup_replaces_rows_whose_unique_values_have_moved_since() {
 }
 
 #[test]
+fn rows_that_swap_unique_values_change_in_one_transaction_or_not_at_all() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));
+    for (name, count) in [("few", 3), ("many", 9)] {
+        let columns = "k INT PRIMARY KEY, u INT UNIQUE, v TEXT";
+        node.migrate(&format!("CREATE TABLE {name} ({columns}) {LINEARIZABLE}")).ok();
+        for k in 0..count {
+            claim(&node, &format!("INSERT INTO {name} VALUES ({k}, {k}, hex(randomblob(100000)))"));
+        }
+    }
+    desk.run(&["backup", "saved"]).unwrap();
+    for (name, count) in [("few", 3), ("many", 9)] {
+        claim(&node, &format!("UPDATE {name} SET u = NULL"));
+        claim(&node, &format!("UPDATE {name} SET u = (k + 1) % {count}"));
+    }
+    let import = |table| desk.run(&["import", "saved", "--replace", "--table", table]);
+    let error = import("many").unwrap_err();
+    assert!(error.contains("nothing was imported") && error.contains("one transaction"), "{error}");
+    assert_eq!(current(&node, "SELECT count(*) FROM many WHERE u <> k"), json!([[9]]));
+
+    std::thread::scope(|scope| {
+        let import = scope.spawn(|| import("few").unwrap());
+        while !import.is_finished() {
+            assert_eq!(node.rows("SELECT count(*) FROM few"), json!([[3]]));
+        }
+    });
+    assert_eq!(current(&node, "SELECT count(*) FROM few WHERE u = k"), json!([[3]]));
+}
+
+#[test]
 fn an_empty_field_between_tabs_is_not_guessed_to_be_null() {
     let fleet = TestFleet::up(1, 1);
     let (node, desk) = (fleet.n(0), Desk::at(&fleet.n(0)));

@@ -29,7 +29,9 @@ Every changed table was rebuilt through a copy. A table that has only gained col
 
 Those used to write the table twice: to the side, and back under its new definition. Each written page takes room in the draft and again in the WAL, so a table of about 35 MB could not be changed on a disk of 200 MiB. The old table is now only renamed, and that case fits.
 
-**Tests.** `an_added_column_takes_no_room_unless_its_default_is_no_longer_a_constant`, and `known_issue_a_renamed_column_needs_more_free_disk_than_its_file_takes` for both what fits and what remains.
+The first form of that stopped a follower for good if the table had a check that names it, such as `CHECK (routes.port > 0)`. An independent test, run by a model, found that. The rename must leave other tables' references alone, and SQLite then leaves the old name in the table's own checks too, and cannot parse it. So the old table's checks are emptied first. It is only read after that.
+
+**Tests.** `a_table_is_rebuilt_though_its_checks_name_it`, `an_added_column_takes_no_room_unless_its_default_is_no_longer_a_constant`, and `known_issue_a_renamed_column_needs_more_free_disk_than_its_file_takes` for both what fits and what remains.
 
 ## A follower that was upgraded by a boot ignored `--trust-disk`
 

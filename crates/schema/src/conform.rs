@@ -6,7 +6,7 @@ use rusqlite::Connection;
 
 use crate::change::Step;
 use crate::computed::{blames_row, run_step, set_stored_sql};
-use crate::lexer::{render, tokenize};
+use crate::lexer::{closing, render, tokenize};
 use crate::syntax::{TableSyntax, Tokens};
 use crate::{
     Catalog, Error, Guarding, Index, RESERVED_PREFIX, Table, defaults, guards, quote, tidy,
@@ -96,11 +96,23 @@ fn aside(table: &Table) -> String {
 
 /// Renames it, and leaves the name as it is in other tables' references.
 fn put_aside(conn: &Connection, table: &Table) -> Result<(), Error> {
+    // Such a rename leaves the name in the table's own checks too, where it would no longer resolve.
+    set_stored_sql(conn, &table.name, &with_empty_checks(&table.sql))?;
     conn.pragma_update(None, "legacy_alter_table", true)?;
     let rename = format!("ALTER TABLE main.{} RENAME TO {}", quote(&table.name), aside(table));
     let outcome = conn.execute_batch(&rename);
     conn.pragma_update(None, "legacy_alter_table", false)?;
     Ok(outcome?)
+}
+
+fn with_empty_checks(sql: &str) -> String {
+    let (tokens, mut sql) = (tokenize(sql), sql.to_owned());
+    for (at, check) in tokens.iter().enumerate().rev().filter(|it| it.1.is("CHECK")) {
+        if let Some(end) = closing(&tokens, at + 1) {
+            sql.replace_range(check.end()..tokens[end].end(), " (1)");
+        }
+    }
+    sql
 }
 
 fn list(items: impl Iterator<Item = String>) -> String {
@@ -175,7 +187,21 @@ mod tests {
         }
     }
 
-    /// A follower's digest then differs from its upstream's, though its rows are right.
+    #[test]
+    fn a_table_is_rebuilt_though_its_checks_name_it() {
+        let table = r#"CREATE TABLE t (k INT PRIMARY KEY CHECK (t.k > 0), "check" DEFAULT 'check (',
+            v, CONSTRAINT c check((main."t".k < 9) AND k <> ')'))"#;
+        for (ddl, name) in [("RENAME COLUMN v TO w", "t"), ("RENAME TO u", "u")] {
+            let [member, copy] = [(); 2].map(|()| Connection::open_in_memory().unwrap());
+            conform(&copy, &migrate(&member, &[table])).unwrap();
+            copy.execute_batch("INSERT INTO t VALUES (1, 'kept', 2)").unwrap();
+            let target = migrate(&member, &[&format!("ALTER TABLE t {ddl}")]);
+            assert!(conform(&copy, &target).unwrap());
+            assert_eq!(text(&copy, &format!("SELECT [check] FROM {name}")), "kept");
+            assert!(copy.execute_batch(&format!("UPDATE {name} SET k = 0")).is_err());
+        }
+    }
+
     #[test]
     fn references_to_a_rebuilt_table_keep_its_name() {
         let [member, copy] = [(); 2].map(|()| Connection::open_in_memory().unwrap());
@@ -191,6 +217,7 @@ mod tests {
         );
     }
 
+    /// A follower's digest then differs from its upstream's, though its rows are right.
     #[test]
     fn known_issue_a_copy_has_the_guards_of_format_6_in_a_fleet_of_format_5() {
         let [member, copy] = [(); 2].map(|()| Connection::open_in_memory().unwrap());

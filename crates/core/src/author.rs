@@ -193,8 +193,9 @@ impl Author {
             }
             Control::Chosen(_) => fleet_state.has_format_7().then_some(())?,
             // Only a fleet state that has the decree of format 7 saves it.
-            Control::Apart(_) => {
-                fleet_state.awaits_members_apart().then_some(())?;
+            Control::Apart(other) => {
+                let member = fleet_state.origins().get(&self.origin)?.member;
+                fleet_state.may_name_apart([member, *other]).then_some(())?;
                 deps.push(fleet_state.decree_stamp());
             }
             Control::Key(key) => {

@@ -21,7 +21,7 @@ impl Engine {
         let steady = now.steady;
         if self.timers.chores_at <= steady {
             self.node.read_clock(now);
-            self.node.review_machines();
+            self.node.review_machines(steady);
             self.inbox.expire(steady, self.anti_entropy.is_gaining(steady), &mut self.node.out);
             self.review_state(now);
             self.follow_order(now);

@@ -4,7 +4,7 @@
 //! only those of its own, and cannot tell the two apart. So the fleet state names two members on different machines.
 
 use super::FleetState;
-use crate::ids::Address;
+use crate::ids::{Address, MemberId};
 
 impl FleetState {
     /// The addresses of those two, unless either is retired.
@@ -13,7 +13,7 @@ impl FleetState {
         one.zip(other).map(Into::into)
     }
 
-    pub fn awaits_members_apart(&self) -> bool {
-        self.has_format_7() && self.members_apart().is_none()
+    pub fn may_name_apart(&self, members: [MemberId; 2]) -> bool {
+        self.has_format_7() && self.apart.1 != members
     }
 }

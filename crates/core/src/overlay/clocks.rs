@@ -146,6 +146,12 @@ impl Clocks {
         };
     }
 
+    /// The machine that this peer has named, if it was lately heard.
+    pub fn lately_named(&self, now: Micros, peer: Address) -> Option<u32> {
+        self.least.get(&peer).filter(|it| now < it.1 + LATELY)?;
+        self.machines.get(&peer).copied()
+    }
+
     /// The peers that have named another machine in this run.
     pub fn peers_elsewhere(&self) -> impl Iterator<Item = Address> {
         self.machines.iter().filter(|(_, it)| **it != self.machine).map(|(peer, _)| *peer)

@@ -285,6 +285,18 @@ fn nodes_on_one_machine_are_one_clock_though_they_have_heard_no_other_since_they
 }
 
 #[test]
+fn the_record_of_machines_follows_members_that_move() {
+    for before in [[1, 2, 3], [2, 1, 1], [1, 2, 1], [1, 1, 2]] {
+        play(3, |world| {
+            place_on(world, &before)?;
+            place_on(world, &[1, 1, 2])?;
+            assert!(!sweeps_after_a_restart(world)?, "{before:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn a_fleet_has_one_machine_once_every_member_on_the_others_is_retired() {
     play(4, |world| {
         place_on(world, &[1, 1, 2, 3])?;

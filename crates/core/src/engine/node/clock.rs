@@ -39,14 +39,24 @@ impl Node {
         }
     }
 
-    /// Tells its clocks what the fleet knows of its machines. A voter also tells the fleet, if that knows nothing.
-    pub fn review_machines(&mut self) {
+    /// Tells its clocks what the fleet knows of its machines. A voter also tells the fleet, if that names no two
+    /// members, or two that have come to share a machine.
+    pub fn review_machines(&mut self, now: Micros) {
         let (held, me) = (&self.durable, self.member_info.address);
         let apart = held.members_apart().into_iter().flatten();
         self.overlay.clocks_mut().elsewhere = apart.filter(|it| *it != me).collect();
-        if held.awaits_members_apart() && self.has_voice() && held.voters().contains(&self.member) {
+        let (clocks, own) = (self.clocks(), self.clocks().machine);
+        // Older words may be outdated, and two voters would then replace each other's record for ever.
+        let machine = |it| if it == me { Some(own) } else { clocks.lately_named(now, it) };
+        let is_due = held.members_apart().is_none_or(|pair| {
+            let [one, other] = pair.map(machine);
+            one.is_some() && one == other
+        });
+        if is_due && held.has_format_7() && self.has_voice() && held.voters().contains(&self.member)
+        {
             let is_at = |peer| held.answerable().find(|(_, it)| it.member_info.address == peer);
-            let other = self.clocks().peers_elsewhere().find_map(is_at);
+            let other =
+                clocks.peers_elsewhere().filter(|it| machine(*it).is_some()).find_map(is_at);
             if let Some((other, _)) = other {
                 self.out.act(Action::Author(Control::Apart(other)));
             }

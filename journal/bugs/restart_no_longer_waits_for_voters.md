@@ -10,6 +10,8 @@
 
 That count took every starting voter for a possible image. Four of five that restarted with the option would so have waited for the fifth, where 0.6.0 served. So a voter is now sound, for any node, if it says that it is proven and has not booted. At a new address it may be a clone, so only a node that has itself merely restarted takes that word there.
 
+**A hole in that fix.** Another such test restarted the node just after a leader had acknowledged a claim and died. The node showed the deleted row, since only a disk that may be old waited for the claims that voters have saved and not applied. With the option, every start now does.
+
 **What lost.** A restart could have gone by a fresh peer, as a boot may. But its own seat then counts, so a sole voter would have served while it was cut off.
 
-**Tests.** In the simulator's `doubles::marks`: `a_node_that_waits_for_voters_and_restarts_cut_off_answers_only_after_the_heal`, `voters_that_wait_for_voters_serve_beside_a_dead_one_if_only_one_has_booted` and `voters_that_restart_at_new_addresses_do_not_wait_for_each_other`. On real processes, `a_node_that_waits_for_voters_answers_nothing_after_a_restart_until_it_reaches_them`.
+**Tests.** In the simulator's `doubles::marks`: `a_node_that_waits_for_voters_and_restarts_cut_off_answers_only_after_the_heal`, `a_restart_that_waits_for_voters_shows_the_claims_that_they_have_only_saved`, `voters_that_wait_for_voters_serve_beside_a_dead_one_if_only_one_has_booted` and `voters_that_restart_at_new_addresses_do_not_wait_for_each_other`. On real processes, `a_node_that_waits_for_voters_answers_nothing_after_a_restart_until_it_reaches_them`.

@@ -1,9 +1,11 @@
 //! Disks that hold less than their machines have shown or written.
 
 use meshrow_core::ids::SECOND;
+use meshrow_core::wire::Message;
 use meshrow_sim::world::Statement::{Delete, Upsert};
 use meshrow_sim::world::{Restore, Settings, World};
 
+use crate::claims::{leader, time_claim};
 use crate::stage::{Outcome, Stage, play_with};
 
 fn play(size: usize, history: impl Fn(&mut World) -> Outcome) {
@@ -143,6 +145,28 @@ fn voters_that_restart_at_new_addresses_do_not_wait_for_each_other() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_restart_that_waits_for_voters_shows_the_claims_that_they_have_only_saved() {
+    play_waiting_for_voters(5, |world| {
+        time_claim(world, 0)?;
+        world.run(2 * SECOND)?;
+        let first = leader(world, 0);
+        let away = (first + 1) % 5;
+        world.kill(away);
+        let before = world.last_claim_on(away);
+        // So the others do not hear that it is committed.
+        world.loses = Some(|message| !matches!(message, Message::Term { .. }));
+        let ticket = world.claim(first, true).unwrap();
+        world.just_until(|world| world.answer_to(ticket).is_some())?;
+        world.kill(first);
+        world.loses = None;
+        world.boot(away);
+        world.just_until(|world| world.answers(away))?;
+        assert_ne!(world.last_claim_on(away), before);
+        Ok(())
+    });
 }
 
 #[test]

@@ -16,4 +16,8 @@
 
 A write in the first 2 s of a cut still keeps the follower there, whoever makes it. A holder waits longer than that.
 
-**Tests.** `it_asks_all_others_once_before_the_first_write_of_an_upstream_that_has_lost_touch` and `a_write_of_a_cut_off_upstream_does_not_keep_it_from_a_fresh_one`.
+**A hole in that fix.** Another such test started the follower during the cut. Its first comparison brought the write, with no look before it. So a follower with several upstreams now first asks how stale the one that it begins with is. From 3.5 s, it looks for a fresh one in the same way. That costs a round trip at each start, or 3 s more if that upstream is silent. Demanding freshness in the first greeting lost: upstreams refuse that while they know no staleness, so a fleet's start would scatter its followers.
+
+There is still no look before an upstream that it turns to after another has failed, nor if the upstream has restarted during the cut and so knows no staleness.
+
+**Tests.** `one_that_starts_beside_a_cut_off_upstream_takes_its_rows_from_a_fresh_one`, `it_asks_all_others_once_before_the_first_write_of_an_upstream_that_has_lost_touch` and `a_write_of_a_cut_off_upstream_does_not_keep_it_from_a_fresh_one`.

@@ -336,6 +336,13 @@ impl<T> Follower<T> {
         (0..self.upstreams).filter(|it| *it != self.attempt.upstream).collect()
     }
 
+    /// The same before the first attempt of a run, which may bring such a write at once. No beat has
+    /// shown a standstill then, so it goes by what that upstream says of itself.
+    pub fn rivals_at_start(&self, own: Fitness) -> Vec<usize> {
+        let is_lost = own.stale >= Some(FRESH + STANDSTILL);
+        (0..self.upstreams).filter(|it| is_lost && *it != self.attempt.upstream).collect()
+    }
+
     /// How long a stream is to run before each round of asking its [rivals](Self::rivals).
     pub fn stay(&mut self, now: Micros) -> Option<Micros> {
         if now >= self.returned.0 + STAY.1 {

@@ -82,6 +82,7 @@ impl Link {
     pub async fn run(mut self) -> Infallible {
         let following = self.follower.following.clone();
         let mut changes = following.changes();
+        let mut is_to_look = self.follower.clients.lock().len() > 1;
         loop {
             changes.mark_unchanged();
             let step = following.with(|it| it.step(now()));
@@ -92,6 +93,9 @@ impl Link {
                 self.review_members();
                 continue;
             };
+            if std::mem::take(&mut is_to_look) && self.leaves_at_start(attempt).await {
+                continue;
+            }
             let called_off = changes.wait_for(|()| !following.with(|it| it.is_current(attempt)));
             let (node, follower) = (self.node.clone(), self.follower.clone());
             let outcome = match step {
@@ -112,6 +116,24 @@ impl Link {
             }
             self.review_members();
         }
+    }
+
+    /// Says whether it has turned from an upstream that may be cut off to a fresh one.
+    async fn leaves_at_start(&mut self, attempt: Attempt) -> bool {
+        let Some((_, own)) = probe(&self.follower, attempt.upstream).await else { return false };
+        let rivals = self.follower.following.with(|it| it.rivals_at_start(own));
+        self.leaves_soon(attempt, &rivals).await
+    }
+
+    /// Asks those rivals again and again for a moment, since a cut makes the other side stale at first too.
+    async fn leaves_soon(&mut self, attempt: Attempt, rivals: &[usize]) -> bool {
+        let (node, follower) = (&self.node, &*self.follower);
+        let leaving = async {
+            while !leaves_for_any(node, follower, attempt, rivals).await {
+                tokio::time::sleep(SILENCE / 6).await;
+            }
+        };
+        !rivals.is_empty() && tokio::time::timeout(SILENCE, leaving).await.is_ok()
     }
 
     /// Rows that came from an upstream are no better than that one's own.
@@ -245,13 +267,7 @@ impl Link {
     async fn hand_on(&mut self, attempt: Attempt, batches: Vec<Batch>) -> Result<(), Failure> {
         if let Some(to) = batches.last().map(|it| it.to) {
             let rivals = self.follower.following.with(|it| it.rivals_before(&batches));
-            let (node, follower) = (&self.node, &*self.follower);
-            let leaving = async {
-                while !leaves_for_any(node, follower, attempt, &rivals).await {
-                    tokio::time::sleep(SILENCE / 6).await;
-                }
-            };
-            if !rivals.is_empty() && tokio::time::timeout(SILENCE, leaving).await.is_ok() {
+            if self.leaves_soon(attempt, &rivals).await {
                 return Err(Failure(Ending::Closed, "it may be cut off".into()));
             }
             let item = self.backlog.hold(batches).await.map_err(failed)?;

@@ -80,7 +80,9 @@ fn it_goes_back_and_says_so_once_it_is_rewound_or_the_fleet_gives_the_write_up()
         );
         eventually("the order is taken", || site.at(node).post(path, "").status == 200);
         eventually("it has the fleet's rows", || {
-            follower.rows("SELECT id FROM items") == json!([[2]])
+            // A read that spans the step back is told to read again.
+            let reply = follower.query("", "SELECT id FROM items");
+            !reply.body.contains("started again from a peer's copy") && reply.rows() == json!([[2]])
         });
         warns(&follower, "has gone back");
         assert!(events.any(|it| it["error"].to_string().contains("gone back")));
@@ -240,6 +242,25 @@ fn a_write_of_a_cut_off_upstream_does_not_keep_it_from_a_fresh_one() {
     let token = fresh.write("INSERT INTO items VALUES (2, 'fresh')").token();
     assert_eq!(node.http.rows_after(&token, "SELECT id FROM items"), json!([[2]]));
     assert_eq!(following(&node.http)["setbacks"], 0);
+}
+
+#[test]
+fn one_that_starts_beside_a_cut_off_upstream_takes_its_rows_from_a_fresh_one() {
+    let fleet = TestFleet::up(3, 1);
+    crate::members::await_voters(&fleet, 3);
+    let (cut_off, fresh) = (fleet.n(0), fleet.n(2));
+    fleet.converge();
+    let stale = |node: &crate::harness::Http| node.status()["stale_seconds"].as_f64();
+    eventually("both have been fresh", || stale(&cut_off).and(stale(&fresh)).is_some());
+    fleet.partition("n0").unwrap();
+    eventually("it is stale", || stale(&cut_off) > Some(5.));
+    cut_off.write("INSERT INTO items VALUES (1, 'cut off')").ok();
+    let token = fresh.write("INSERT INTO items VALUES (2, 'fresh')").token();
+    let (dir, follow) =
+        (tempfile::tempdir().unwrap(), format!("--follow={},{}", cut_off.url, fresh.url));
+    let node = Process::start(dir.path(), &[&follow]);
+    node.http.await_health();
+    assert_eq!(node.http.rows_after(&token, "SELECT id FROM items"), json!([[2]]));
 }
 
 #[test]

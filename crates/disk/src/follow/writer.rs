@@ -159,6 +159,10 @@ impl<'a> Writer<'a> {
             replica.setbacks = self.inner.discarded.lock().as_ref().map_or(0, |it| it.1);
         } else {
             self.forget_discarded()?;
+            if self.mark.is_reached_by(replica.count()) == Some(false) {
+                replica.setbacks += 1;
+                self.warn_of_forgetting(replica.setbacks);
+            }
         }
         let is_trusted = settings.trusts_disk && !UNPROVEN.is_in(dir);
         let could_answer = self.may_answer;
@@ -196,7 +200,7 @@ impl<'a> Writer<'a> {
     /// Keeps what a damaged copy has shown, to judge the next one by. If some of that is unknown, nothing
     /// can prove that the next is no step back, so it counts as one.
     fn note_discarded(&self, held: Option<Remains>) {
-        let Inner { dir, shared, discarded, condition, .. } = &**self.inner;
+        let Inner { dir, shared, discarded, .. } = &**self.inner;
         let is_known = discarded.lock().is_some();
         let remains =
             || (!is_known).then(|| Replica::remains(dir, &shared.options.log, &self.mark));
@@ -211,12 +215,15 @@ impl<'a> Writer<'a> {
         let _ = DISCARDED.write(dir, &shown);
         *discarded.lock() = Some(shown);
         if is_unsure {
-            tracing::warn!("this follower may go back: no file tells which writes it last showed");
-            condition.send_modify(|it| {
-                (it.setbacks, it.went_back_at, it.is_unsure) =
-                    (setbacks, Some(Instant::now()), true);
-            });
+            self.warn_of_forgetting(setbacks);
         }
+    }
+
+    fn warn_of_forgetting(&self, setbacks: u64) {
+        tracing::warn!("this follower may go back: no file tells which writes it last showed");
+        self.inner.condition.send_modify(|it| {
+            (it.setbacks, it.went_back_at, it.is_unsure) = (setbacks, Some(Instant::now()), true);
+        });
     }
 
     fn forget_discarded(&self) -> Result<(), Error> {

@@ -66,3 +66,27 @@ fn known_issue_a_renamed_column_needs_more_free_disk_than_its_file_takes() {
     disk.clear();
     node.http.rows_after(&token, "SELECT worth FROM items LIMIT 1");
 }
+
+#[test]
+fn it_counts_a_setback_if_its_files_open_but_lack_what_it_has_shown() {
+    let site = Site::up(1, 1);
+    let (follower, dir) = (site.at("f0"), site.node("f0").unwrap().dir);
+    let older = dir.with_extension("older");
+    site.await_followers(&site.at("n0").write("INSERT INTO items VALUES (1, 'first')").token());
+    site.stop("f0").unwrap();
+    assert!(
+        std::process::Command::new("cp").arg("-a").args([&dir, &older]).status().unwrap().success()
+    );
+    site.start("f0").unwrap();
+    site.await_followers(&site.at("n0").write("INSERT INTO items VALUES (2, 'last')").token());
+    assert_eq!(super::following(&follower)["setbacks"], 0);
+    site.kill("f0").unwrap();
+    let put_back = std::process::Command::new("sh")
+        .args(["-c", r#"rm -r "$1"/* && cp -a "$0"/* "$1""#])
+        .args([&older, &dir])
+        .status();
+    assert!(put_back.unwrap().success());
+    site.start("f0").unwrap();
+    assert_eq!((follower.count(), &super::following(&follower)["setbacks"]), (2, &1.into()));
+    assert!(follower.status()["warnings"].to_string().contains("may have gone back"));
+}

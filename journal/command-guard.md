@@ -16,7 +16,7 @@ These were weighed by reading, and only the last was built.
 
 The guard is this program under another name, so that `pkill -9 meshrow` leaves it to do its work. It finds descendants in `/proc`, but that list can miss one that forks meanwhile. So the list only says whom to kill, and the proof of an end is that `wait` finds no child.
 
-A deadline is a time on the monotonic clock and not a span, so a message that is delayed extends nothing. `meshrow lock` is a subreaper too, and kills all if the guard dies. If the command changes its user, only the fence protects.
+A deadline is a time on the monotonic clock and not a span, so a message that is delayed extends nothing. `meshrow lock` is a subreaper too, and kills all if the guard dies. If the command changes its user, only the fence protects, as `known_issue_a_job_runs_on_if_the_shell_above_its_guard_is_killed_too` shows.
 
 **When both are killed.** Hiding the guard's name was not enough: `pidof`, `killall PATH` and `start-stop-daemon --exec` go by the program's file. These were weighed by reading.
 

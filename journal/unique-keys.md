@@ -27,4 +27,4 @@ That is the edit `plan-beside-unique` to SQLite. It costs the leader the shortcu
 
 An import sends its tables as ordinary DDL, and must still bring an old table back. So the planner spares a table that comes in its stored form, as dumps and `schema show` have it.
 
-SQLite's dialect still takes `UNIQUE` on JSON, which it compares as text everywhere. The PostgreSQL port does not, so status names such an index too.
+SQLite's dialect still takes `UNIQUE` on JSON, which it compares as text everywhere. The PostgreSQL port does not, so status names such an index too. `known_issue_two_spellings_of_one_json_value_are_both_claimed` shows it.

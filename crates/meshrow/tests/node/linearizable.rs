@@ -474,3 +474,14 @@ fn the_leader_keeps_to_the_senders_grants_and_inserts_no_row_of_a_lease() {
         "SELECT (SELECT count(*) FROM up), (SELECT count(*) FROM hosts), count(*) FROM health";
     assert_eq!(ops.query(counts).rows(), json!([[0, 0, 1]]));
 }
+
+#[test]
+fn known_issue_two_spellings_of_one_json_value_are_both_claimed() {
+    let fleet = fleet(1);
+    let node = fleet.n(0);
+    node.migrate("CREATE TABLE docs (id INT PRIMARY KEY, body JSON UNIQUE) WITH (consistency = 'linearizable')").ok();
+    for (id, body) in [(1, "[1,2]"), (2, "[1, 2]")] {
+        decided(&node, body, &format!("INSERT INTO docs VALUES ({id}, '{body}')")).ok();
+    }
+    assert_eq!(node.rows("SELECT count(*), count(DISTINCT json(body)) FROM docs"), json!([[2, 1]]));
+}

@@ -290,3 +290,23 @@ fn known_issue_a_job_gets_a_signal_again_from_a_wrapper_that_passes_it_on() {
     kill_process(wrapper, Signal::CONT).unwrap();
     desk.await_words("signals", "\n\n");
 }
+
+#[test]
+fn known_issue_a_job_runs_on_if_the_shell_above_its_guard_is_killed_too() {
+    let fleet = node();
+    let desk = Desk::at(&fleet.n(0));
+    let script = "exec 9> held; flock 9; echo $PPID > guard; cut -d' ' -f4 /proc/$PPID/stat > shell
+        sleep 600 & echo $! > job; echo >> ready; wait";
+    let (holder, _) = hold(&desk, "job", "12", script, false);
+    desk.await_words("ready", "\n");
+    let pid = |name| Pid::from_raw(desk.read(name).trim().parse().unwrap()).unwrap();
+    for signal in [Signal::STOP, Signal::KILL] {
+        kill_process(pid("shell"), signal).unwrap();
+        holder.signal(signal);
+        // The kernel hangs up on a stopped group that has lost its parent.
+        let _ = kill_process(pid("guard"), signal);
+    }
+    let status = next_holder(&desk, "job").status();
+    kill_process(pid("job"), Signal::KILL).unwrap();
+    assert_eq!(status, 1);
+}

@@ -38,11 +38,11 @@ So the sound copy can be replayed after the damaged one. A plain replay skips it
 
 The first design gave each damaged write a second name, and watched only the writes that were so named. Three rounds of special cases followed, and [each left a loss](bugs/second_copy_loses_writes.md), since a list does not show all that it stands for. Now there is one rule.
 
-**A damaged replay stands for every write that its node may have held.** It names one span for each such origin, from the start. No span is named twice, so the replay that has this name is the first. It also names the latest write that it took from each origin, under a name that only it uses.
+**A damaged replay stands for every write that its node may have held.** It names one span for each such origin, from the start to the last write that it had of that origin. No span is named twice, so the replay that has this name is the first. It also names the latest write that it took from each origin, under a name that only it uses.
 
 **Each cell goes by who has written it since that first replay.** A client's value stays. A replay's value may be right or newer, so a row that differs stays listed. Only a sound copy overrules it, with proof that it came from a damaged copy that had no other writes. Any other cell is written.
 
-The spans also cover writes that the damaged copy had lost, left out or never had. A node that cannot tell what has changed since keeps those listed, even with `--force`. We had avoided that cost at first, but a listed write is safe and an overwritten one is not.
+The spans also cover writes that the damaged copy had lost or left out. If its record of the fleet was unreadable, they run to its last write of any origin, and so can cover some that it never had. A node that cannot tell what has changed since keeps those listed, even with `--force`. We had avoided that cost at first, but a listed write is safe and an overwritten one is not.
 
 Two simpler rules lost, on paper. One span for all origins would hold back the lists of unrelated nodes. Never overruling a replay would leave each damaged value to be mended by hand, which the manual promises to do.
 

@@ -167,14 +167,17 @@ pub fn spans_of_damaged(
     let mut held = select.query_map([], stamp_of)?.collect::<Result<Vec<_>, _>>()?;
     held.extend(list);
     let last = held.iter().map(|it| it.time).max().unwrap_or_default();
-    let held = Span::around(&Vec::from_iter(held.into_iter().map(as_damaged)));
+    // The time is 0 if the file's own record of that origin could not be read.
+    let bounded =
+        |it: HlcTimestamp| if it.time == 0 { HlcTimestamp { time: last, ..it } } else { it };
+    let held = Span::around(&Vec::from_iter(held.into_iter().map(bounded).map(as_damaged)));
     let mut taken = Vec::new();
     for &write in list {
         let is_taken = conn.prepare_cached(TAKEN)?.exists(columns(write))?;
         taken.extend(is_taken.then(|| as_taken(write, mark)));
     }
     let latest = Span::around(&taken).into_iter().map(|it| Span::of(it.end()));
-    Ok(held.into_iter().map(|it| Span { first: 1, last, ..it }).chain(latest).collect())
+    Ok(held.into_iter().map(|it| Span { first: 1, ..it }).chain(latest).collect())
 }
 
 pub fn is_sound(conn: &Connection, write: HlcTimestamp) -> rusqlite::Result<bool> {

@@ -77,6 +77,31 @@ fn known_issue_a_sound_copy_stays_listed_if_its_node_no_longer_logs_the_damaged_
     assert_eq!(author.rows(ALL), json!([]));
 }
 
+#[test]
+fn a_write_that_the_damaged_node_never_had_is_no_second_copy() {
+    let fleet = TestFleet::up(5, 1);
+    let (mate, author, dir) = (fleet.n(2), fleet.n(3), fleet.node("n2").unwrap().dir);
+    author.migrate("CREATE TABLE t (id INTEGER PRIMARY KEY, a)").ok();
+    fleet.converge();
+    fleet.partition("n2,n3").unwrap();
+    mate.rows_after(&author.write("INSERT INTO t VALUES (1, 'shared')").token(), "SELECT 1");
+    fleet.kill("n2").unwrap();
+    author.write("UPDATE t SET a = 'alone'").ok();
+    fleet.kill("n3").and_then(|_| fleet.start("n2")).unwrap();
+    eventually("it writes", || mate.write("REPLACE INTO t VALUES (2, 'right')").status == 200);
+    fleet.stop("n2").unwrap();
+    fs::remove_file(dir.join("log/0000000000000000.log")).unwrap();
+    flip_in(&dir.join("data.db"), b"right", 0, 1);
+    retire(&fleet, &["n2", "n3"]);
+    fleet.heal().and_then(|_| fleet.start("n2,n3")).unwrap();
+    [2, 3].into_iter().for_each(|at| await_stranded(&fleet, at, 2));
+    fleet.converge();
+    force(&mate);
+    fleet.converge();
+    let outcome = force(&author);
+    assert_eq!(author.rows("SELECT a FROM t WHERE id = 1"), json!([["alone"]]), "{outcome}");
+}
+
 /// n2 and n3 both hold these inserts, each by its author. Each of the two that has a text in `flips` loses its
 /// log, and the first letter of that text changes in its file. The table refuses a text that starts with `s`.
 fn with_damaged_copies(writes: &[(usize, &str)], flips: &[(&str, &[u8])]) -> TestFleet {

@@ -11,3 +11,5 @@
 Sending each ring of rows by itself would take larger files. That needs the trial to say which row is in another's way, and one ring can be of any size too.
 
 **Test.** `rows_that_swap_unique_values_change_in_one_transaction_or_not_at_all`.
+
+**A second copy.** Another independent test found the same loss in the import of displaced rows, which had its own way to make room for a swap. That is gone, so such rows now take the same path and have the same limits. `displaced_rows_are_swapped_in_one_transaction_or_not_at_all` shows it.

@@ -1,9 +1,8 @@
 //! Reads the file in which `meshrow choose` has kept rows. For each key it has a `DELETE`, and then an
 //! `INSERT` unless that key had no row.
 //!
-//! The rows are imported like any others, so they need not fit in one transaction. Only the deletes that
-//! such an import does not make up for are sent, and those go first. A row that the file has is deleted only if the
-//! file has all its columns.
+//! The rows are imported like any others, so they need not fit in one transaction. Only the deletes of keys that
+//! had no row are sent, and those go first.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
@@ -11,9 +10,9 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use meshrow_client::{Client, Statement};
 use meshrow_node::decode_text;
-use meshrow_schema::lexer::{self, Token, all_of, starts_with, tokenize};
+use meshrow_schema::lexer::{self, Token, starts_with, tokenize};
 use meshrow_schema::{Catalog, Table, quote};
-use meshrow_values::{as_sqlite, from_sqlite};
+use meshrow_values::as_sqlite;
 use rusqlite::{Connection, params_from_iter};
 
 use super::script;
@@ -22,17 +21,9 @@ use super::source::{Source, list};
 use super::trial;
 use super::unique::Present;
 
-/// The deletes, by table.
+/// The deletes that no insert follows, by table.
 pub struct Displaced {
-    deletes: BTreeMap<String, Vec<Delete>>,
-    /// The tables that have gained a column since, whose values a delete would lose.
-    widened: BTreeSet<String>,
-}
-
-struct Delete {
-    sql: String,
-    /// An insert follows it.
-    had_row: bool,
+    deletes: BTreeMap<String, Vec<String>>,
 }
 
 pub fn is_named_so(path: &Path) -> bool {
@@ -50,7 +41,7 @@ impl Displaced {
         if !statements.peek().is_some_and(|it| starts_with(it, &["DELETE", "FROM"])) {
             return Ok(None);
         }
-        let (conn, mut widened) = (script::open(database)?, BTreeSet::new());
+        let conn = script::open(database)?;
         let (mut deletes, mut created) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         let text_of = |tokens: &[Token]| &text[tokens[0].offset..tokens[tokens.len() - 1].end()];
         conn.execute_batch("BEGIN")?;
@@ -58,16 +49,10 @@ impl Displaced {
             let line = || format!("line {}", 1 + text[..delete[0].offset].matches('\n').count());
             let insert = statements.next_if(|it| starts_with(it, &["INSERT", "INTO"]));
             let table = table_of(delete, live).with_context(line)?;
-            let own = Delete { sql: text_of(delete).to_owned(), had_row: insert.is_some() };
-            deletes.entry(table.name.clone()).or_default().push(own);
+            let alone = insert.is_none().then(|| text_of(delete).to_owned());
+            deletes.entry(table.name.clone()).or_default().extend(alone);
             if let Some(insert) = insert.filter(|_| created.insert(&table.name)) {
-                let columns = columns_of(insert);
-                create(&conn, table, &columns).with_context(line)?;
-                let is_lacked =
-                    |name: &String| !columns.iter().any(|it| it.eq_ignore_ascii_case(name));
-                if trial::stored_columns(table).iter().any(is_lacked) {
-                    widened.insert(table.name.clone());
-                }
+                create(&conn, table, &columns_of(insert)).with_context(line)?;
             }
             for statement in [delete].into_iter().chain(insert) {
                 if created.contains(&table.name) {
@@ -80,7 +65,7 @@ impl Displaced {
             create(&conn, table, &trial::stored_columns(table))?;
         }
         conn.execute_batch("COMMIT")?;
-        Ok(Some(Self { deletes, widened }))
+        Ok(Some(Self { deletes }))
     }
 
     /// Leaves only the fleet's rows that will stay, whose unique values the file's must not have.
@@ -104,9 +89,7 @@ impl Displaced {
                     insert.insert(params_from_iter(row.iter().map(|it| as_sqlite(it.as_ref()))))?,
                 );
             }
-            let mut deletes =
-                deletes.iter().filter(|it| !it.had_row || !self.widened.contains(name));
-            deletes.try_for_each(|it| conn.execute_batch(&it.sql).map_err(briefly))?;
+            deletes.iter().try_for_each(|it| conn.execute_batch(it).map_err(briefly))?;
             let mut select = conn.prepare(&format!("SELECT _rowid_ FROM {}", quote(name)))?;
             let kept: BTreeSet<i64> =
                 select.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
@@ -116,34 +99,13 @@ impl Displaced {
         Ok(())
     }
 
-    /// Deletes the rows that should not be there, and those whose unique values another may need.
+    /// Deletes the rows that should not be there.
     pub async fn make_room(&self, client: &Client, source: &Source, live: &Catalog) -> Result<()> {
         for table in &source.tables {
             let Some(target) = live.table(&table.name) else { continue };
             let mut sender = Sender::new(client, target.is_linearizable());
-            for delete in
-                self.deletes.get(&table.name).into_iter().flatten().filter(|it| !it.had_row)
-            {
-                sender.send(Statement::new(&delete.sql, Vec::new()), 1).await?;
-            }
-            let unique = Vec::from_iter(
-                table.columns.iter().filter(|it| is_in_unique_index(live, target, it)).cloned(),
-            );
-            if !unique.is_empty() && !self.widened.contains(&target.name) {
-                let each = |names: &[String], test: &str| {
-                    all_of(&Vec::from_iter(names.iter().map(|it| format!("{} {test}", quote(it)))))
-                };
-                let (name, key) = (quote(&table.name), each(&table.key, "= ?"));
-                let is_right = each(&unique, "IS ? COLLATE BINARY");
-                let delete = format!("DELETE FROM {name} WHERE {key} AND NOT ({is_right})");
-                let columns = [&table.key[..], &unique].concat();
-                let mut select =
-                    source.conn.prepare(&format!("SELECT {} FROM {name}", list(&columns)))?;
-                let mut rows = select.query([])?;
-                while let Some(row) = rows.next()? {
-                    let values = (0..columns.len()).map(|at| from_sqlite(row.get_ref_unwrap(at)));
-                    sender.send(Statement::new(&delete, Vec::from_iter(values)), 1).await?;
-                }
+            for delete in self.deletes.get(&table.name).into_iter().flatten() {
+                sender.send(Statement::new(delete, Vec::new()), 1).await?;
             }
             sender.finish().await?;
         }
@@ -181,14 +143,6 @@ fn create(conn: &Connection, table: &Table, columns: &[String]) -> Result<()> {
         (quote(&table.name), Vec::from_iter(columns.iter().map(define)).join(", "));
     let sql = format!("CREATE TABLE {name} ({columns}, PRIMARY KEY ({key}))");
     conn.execute_batch(&sql).map_err(briefly)
-}
-
-/// A generated column may depend on any other.
-fn is_in_unique_index(live: &Catalog, table: &Table, column: &str) -> bool {
-    let indexes = trial::unique_indexes(live, &table.name);
-    let mut named =
-        indexes.into_iter().flat_map(tokenize).filter_map(|it| table.column(&it.unquoted()));
-    named.any(|it| it.generated.is_some() || it.name.eq_ignore_ascii_case(column))
 }
 
 /// Without the statement, which may be megabytes long.

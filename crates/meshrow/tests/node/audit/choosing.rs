@@ -108,6 +108,32 @@ fn an_import_of_displaced_rows_deletes_nothing_if_another_row_has_claimed_one_of
 }
 
 #[test]
+fn displaced_rows_are_swapped_in_one_transaction_or_not_at_all() {
+    let fleet = TestFleet::up(1, 1);
+    let (node, file) = (fleet.n(0), fleet.dir().join("displaced-1.sql"));
+    node.migrate(
+        "CREATE TABLE t (id INT PRIMARY KEY, ip UNIQUE) WITH (consistency = 'linearizable')",
+    )
+    .ok();
+    node.write(&format!("{} INSERT INTO t SELECT i, i FROM n", numbers(1300))).ok();
+    let rotate = |count: usize| {
+        let line = |id: usize| {
+            let ip = id % count + 1;
+            format!("DELETE FROM t WHERE id = {id}; INSERT INTO t (id, ip) VALUES ({id}, {ip});\n")
+        };
+        std::fs::write(&file, String::from_iter((1..=count).map(line))).unwrap();
+        let output = run(&node, &["import", file.to_str().unwrap(), "--replace"]);
+        (
+            String::from_utf8(output.stderr).unwrap(),
+            node.rows("SELECT count(*), sum(id <> ip) FROM t"),
+        )
+    };
+    let (said, rows) = rotate(1300);
+    assert!(said.contains("must change in one transaction"), "{said}");
+    assert_eq!((rows, rotate(3).1), (json!([[1300, 0]]), json!([[1300, 3]])));
+}
+
+#[test]
 fn an_import_of_displaced_rows_keeps_a_column_that_was_added_since() {
     let fleet = TestFleet::up(1, 1);
     let (node, file) = (fleet.n(0), fleet.dir().join("displaced-1.sql"));

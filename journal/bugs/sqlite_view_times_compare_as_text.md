@@ -22,4 +22,6 @@ An independent test, run by a model, then found that such a constant kept its ow
 
 **Tests.** `greatest_compares_a_views_times_among_text_as_times` and `a_views_times_are_not_compared_once_they_are_mixed_with_a_text_column`.
 
+**Still open.** A time in `VALUES`, in a subquery or a `UNION` of constants, or in a view that was made on the port stays text beside them. A third independent test found that, and no fix has been tried. `known_issue_a_time_in_a_list_of_values_is_text_beside_a_views_times` shows it.
+
 **Limit.** Booleans are left out, since the normaliser takes any number for one.

@@ -236,6 +236,16 @@ async fn a_constant_that_joins_a_views_times_sorts_and_matches_as_one() {
 }
 
 #[tokio::test]
+async fn known_issue_a_time_in_a_list_of_values_is_text_beside_a_views_times() {
+    let (_cluster, client) = start().await;
+    let view = "SET meshrow.dialect = sqlite;
+        CREATE VIEW v AS SELECT host, ifnull(max(at), 'never') AS t FROM beats GROUP BY host; RESET ALL";
+    client.batch_execute(view).await.unwrap();
+    let sql = "SELECT host FROM (SELECT * FROM v EXCEPT VALUES ('dead', '2027-01-05T07:00Z')) q ORDER BY 1";
+    assert_eq!(text(&client, sql).await, "dead,live");
+}
+
+#[tokio::test]
 async fn a_views_times_are_not_compared_once_they_are_mixed_with_a_text_column() {
     let (_cluster, client) = start().await;
     let view = "SET meshrow.dialect = sqlite;

@@ -15,3 +15,5 @@ That count took every starting voter for a possible image. Four of five that res
 **What lost.** A restart could have gone by a fresh peer, as a boot may. But its own seat then counts, so a sole voter would have served while it was cut off.
 
 **Tests.** In the simulator's `doubles::marks`: `a_node_that_waits_for_voters_and_restarts_cut_off_answers_only_after_the_heal`, `a_restart_that_waits_for_voters_shows_the_claims_that_they_have_only_saved`, `voters_that_wait_for_voters_serve_beside_a_dead_one_if_only_one_has_booted` and `voters_that_restart_at_new_addresses_do_not_wait_for_each_other`. On real processes, `a_node_that_waits_for_voters_answers_nothing_after_a_restart_until_it_reaches_them`.
+
+**A fault of the wait for saved claims.** An independent test restarted four of five voters again during that wait, and they answered nothing until the fifth returned. The wait had saved their disks as unvouched, as it must after a boot. A disk that its mark covers now keeps its trust. `voters_that_restart_again_while_they_await_saved_claims_still_vouch_for_each_other` shows it.

@@ -19,20 +19,24 @@ use crate::replica::trust::DiskTrust;
 use crate::wire::Reply;
 
 pub(super) struct Claims {
-    /// The last slot to wait for in each term. It is absent if the disk holds all that its node has shown.
+    /// The last slot to wait for in each term. It is absent if the node need not wait.
     awaited: Option<BTreeMap<OriginId, u64>>,
     /// The versions to wait for, of retired members' origins.
     of_movers: Vec<(OriginId, u64)>,
+    /// The disk holds all that its node has shown, so any wait is only its operator's wish.
+    is_sound: bool,
     /// What the host was last told.
     shown: State,
 }
 
 impl Claims {
-    pub fn new(assurance: &Assurance, is_current: bool) -> Self {
-        let is_trusted = is_current || matches!(assurance, Assurance::Operator(_));
+    pub fn new(assurance: &Assurance, is_sound: bool, waits_for_voters: bool) -> Self {
+        let is_trusted =
+            is_sound && !waits_for_voters || matches!(assurance, Assurance::Operator(_));
         Self {
             awaited: (!is_trusted).then(BTreeMap::new),
             of_movers: Vec::new(),
+            is_sound,
             shown: State::Waiting,
         }
     }
@@ -80,8 +84,8 @@ impl Starter<'_> {
 
     /// Saves how far the next run may trust the disk.
     pub(super) fn save_trust(&mut self) {
-        let most =
-            if self.last_obstacle().is_some() { DiskTrust::Unvouched } else { DiskTrust::Proven };
+        let is_in_doubt = self.last_obstacle().is_some() && !self.startup.claims.is_sound;
+        let most = if is_in_doubt { DiskTrust::Unvouched } else { DiskTrust::Proven };
         self.consensus.save_trust(self.node.trust.min(most));
     }
 

@@ -111,9 +111,9 @@ impl Startup {
         let is_member = fleet_state.has_started(member);
         let elsewhere = boot.shown_elsewhere.clone();
         let is_current = is_member && assurance.covers(fleet_state) && elsewhere.is_none();
-        let may_resume = is_current && boot.saved_trust().is_vouched() && !boot.waits_for_voters;
+        let is_sound = is_current && boot.saved_trust().is_vouched();
         Self {
-            claims: Claims::new(assurance, may_resume),
+            claims: Claims::new(assurance, is_sound, boot.waits_for_voters),
             came_as_image: boot.saved_trust() == DiskTrust::Image,
             mark: if let Assurance::Mark(mark) = assurance { Some(mark.clone()) } else { None },
             shown_elsewhere: elsewhere.filter(|it| is_member && !it.is_reached_by(fleet_state)),

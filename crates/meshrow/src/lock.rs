@@ -75,6 +75,11 @@ pub fn run(args: Args) -> Result<()> {
     std::process::exit(status)
 }
 
+/// A schema change refuses the claims that it meets, and each of a fleet's first locks makes one.
+fn may_pass(retry: &Retry, error: &Error) -> bool {
+    retry.may_pass(error) || error.to_string().contains(meshrow_store::SCHEMA_CHANGED)
+}
+
 struct Lock<'a> {
     args: &'a Args,
     client: Client,
@@ -133,7 +138,7 @@ impl Lock<'_> {
             match self.execute(&statements).await {
                 Ok(reply) => return Ok((reply, sent)),
                 // Giving up would cost the lock, and the caller has a deadline.
-                Err(error) if sql == RENEW || retry.may_pass(&error) => retry.pause().await,
+                Err(error) if sql == RENEW || may_pass(&retry, &error) => retry.pause().await,
                 Err(error) => return Err(error),
             }
         }
@@ -218,7 +223,7 @@ impl Lock<'_> {
                         }
                     }
                 }
-                Err(error) if retry.may_pass(&error) => error,
+                Err(error) if may_pass(&retry, &error) => error,
                 Err(error) => return Err(error.into()),
             };
             if began.elapsed() >= wait && answered.elapsed() >= PATIENCE {

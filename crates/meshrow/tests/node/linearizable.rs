@@ -278,6 +278,15 @@ fn a_lock_needs_only_most_voters_on_strict_nodes_too() {
 }
 
 #[test]
+fn a_fleets_first_locks_can_start_together() {
+    for _ in 0..3 {
+        let fleet = TestFleet::up(3, 1);
+        let all = Vec::from_iter((0..12).map(|at| lock(&fleet.n(at % 2), "--wait 90", "true")));
+        all.into_iter().for_each(|mut it| assert_eq!(it.wait().unwrap().code(), Some(0)));
+    }
+}
+
+#[test]
 fn commands_under_one_lock_take_turns_with_rising_fences() {
     let (fleet, dir) = (TestFleet::up(3, 1), tempfile::tempdir().unwrap());
     let log = dir.path().join("log");

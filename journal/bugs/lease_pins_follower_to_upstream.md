@@ -21,3 +21,5 @@ A write in the first 2 s of a cut still keeps the follower there, whoever makes 
 There is still no look before an upstream that it turns to after another has failed, nor if the upstream has restarted during the cut and so knows no staleness.
 
 **Tests.** `one_that_starts_beside_a_cut_off_upstream_takes_its_rows_from_a_fresh_one`, `it_asks_all_others_once_before_the_first_write_of_an_upstream_that_has_lost_touch` and `a_write_of_a_cut_off_upstream_does_not_keep_it_from_a_fresh_one`.
+
+An independent test has since shown both of the cases that remain at a start: the first upstream is down and the second cut off, or the cut-off one has restarted. They have no test yet.

@@ -10,7 +10,7 @@
 
 Starting the slow write again would have kept one order for all. But on a node whose leases come and go, it would then never finish.
 
-**Cost.** A slow write can go by a lease that has ended just before it commits. A client's write that [may have read that end](lease_end_makes_small_writes_wait.md) still comes after the slow one, and so waits for it.
+**Cost.** A slow write can go by a lease that has ended just before it commits. A client's write after that end comes after the slow one, and so [waits for it](lease_end_makes_small_writes_wait.md).
 
 On a node with 150,000 leased rows, leases ended 0.26 to 0.37 s after their TTL, beside updates and deletes of that table that took 12 to 23 s.
 

@@ -48,7 +48,7 @@ impl Database {
         request.caller().charge(local.row_count, request.paid()).map_err(Error::Client)?;
         self.run_by_key += 1;
         let (alone_since, locks) = (request.alone_since(), request.locks().to_vec());
-        self.adopt_rows(Local { alone_since, locks, ..local }, Some(request), stamp, waits)
+        self.adopt_rows(Local { alone_since, locks, ..local }, stamp, waits)
     }
 
     /// Learns the texts of the request that was last declined, and says whether that gave a new plan.

@@ -405,7 +405,7 @@ impl Database {
     pub fn admit_refusal(&self, error: Error) -> Error {
         match &error {
             Error::Client(it) if matches!(it.code, Code::Constraint | Code::Conflict) => {
-                self.passing.admit(&[], None, &self.catalog).err().unwrap_or(error)
+                self.passing.admit(&[], &self.catalog).err().unwrap_or(error)
             }
             _ => error,
         }
@@ -435,7 +435,7 @@ impl Database {
     /// then merge with it as if it had run on another node. Peers must get the rows that this gives.
     pub fn adopt_local(&mut self, local: Local, stamp: HlcTimestamp) -> Result<Local> {
         self.enter_batch()?;
-        self.adopt_rows(local, None, stamp, false)
+        self.adopt_rows(local, stamp, false)
     }
 
     /// Which effect a table refused, if [`adopt_local`](Self::adopt_local) has just failed for that.
@@ -444,16 +444,10 @@ impl Database {
     }
 
     /// If they `wait`, the caller must see to it that they are merged.
-    fn adopt_rows(
-        &mut self,
-        mut local: Local,
-        request: Option<&Request>,
-        stamp: HlcTimestamp,
-        wait: bool,
-    ) -> Result<Local> {
+    fn adopt_rows(&mut self, mut local: Local, stamp: HlcTimestamp, wait: bool) -> Result<Local> {
         self.replica.check_alone(&local.rows, local.alone_since)?;
         self.check_view(&local)?;
-        self.passing.admit(&local.rows, request.map(|it| (it, &*self.schema)), &self.catalog)?;
+        self.passing.admit(&local.rows, &self.catalog)?;
         let (rows, mut view) = (&local.rows, local.view.take());
         if rows.len() >= SORTED_BYTES {
             self.widen_cache(rows.len())?;
@@ -508,9 +502,7 @@ impl Database {
                 .replica
                 .check_alone(rows, request.and_then(Request::alone_since))
                 .and_then(|()| self.passing.1.admit(rows, request, &self.schema))
-                .and_then(|()| {
-                    self.passing.admit(rows, request.map(|it| (it, &*self.schema)), &self.catalog)
-                })
+                .and_then(|()| self.passing.admit(rows, &self.catalog))
                 .map(|()| results),
             Err(_) => Ok(results),
         });

@@ -714,7 +714,7 @@ fn an_expected_count_must_still_hold_after_the_writes_that_passed() {
 
 #[test]
 fn a_lease_ends_beside_any_slow_write() {
-    // With whether a client's write that reads leases may pass afterwards, and the rows that the slow write changes.
+    // With whether a client's write may pass afterwards, and the rows that the slow write changes.
     for (slow, peers, may_pass, changed) in [
         ("INSERT INTO t SELECT 9, sum(a), 0 FROM u", true, false, 1),
         ("INSERT INTO t SELECT 9, sum(a), 0 FROM u, (SELECT count(*) FROM leased)", true, false, 1),
@@ -744,11 +744,7 @@ fn a_lease_ends_beside_any_slow_write() {
             let end = ["DELETE FROM leased WHERE lease = 'a'", "DELETE FROM meshrow_leases"];
             outcome.get_or_insert_with(|| tend(origin, end));
             let passed = origin.write(&["UPDATE t SET a = a + 1 WHERE k = 1"]);
-            assert_eq!(passed.is_some(), !peers, "{slow}");
-            for read in ["leased", "meshrow_live_leases"] {
-                let count = format!("UPDATE t SET a = (SELECT count(*) FROM {read}) WHERE k = 1");
-                assert_eq!(origin.write(&[&count]).is_some(), may_pass, "{slow}, {read}");
-            }
+            assert_eq!(passed.is_some(), may_pass, "{slow}");
         };
         let answer = origin.write_slowly(&request(&[slow]), meanwhile);
         assert_eq!(

@@ -10,7 +10,7 @@ use super::MAX_TO_REDO;
 use super::news::News;
 use super::replaced::Replaced;
 use super::scope::{Due, Needs, Own, Scope, Source};
-use crate::{Request, Result, Schema};
+use crate::Result;
 
 pub(super) struct Judge {
     /// Of the statements whose first run is to stand.
@@ -29,8 +29,6 @@ pub(super) struct Judge {
     news: News,
     /// That has made a write wait, and would make any other.
     is_behind: bool,
-    /// More news, of the node's own care for its leases. A passer need not rest on that.
-    care: Option<News>,
 }
 
 /// What holds for one whole run of the slow write.
@@ -68,8 +66,8 @@ impl Premises {
 
 /// The price at which a write may pass.
 pub(super) enum Pass {
-    /// If it `narrows`, the quick statements must run again too. If it `takes_care`, that news is among its needs.
-    Rounds { needs: Needs, narrows: bool, takes_care: bool },
+    /// If it `narrows`, the quick statements must run again too.
+    Rounds { needs: Needs, narrows: bool },
     /// The slow write must start again, on a later view.
     NewRun,
 }
@@ -87,7 +85,6 @@ impl Judge {
             replaced: Some(Replaced::default()),
             news: News::default(),
             is_behind: false,
-            care: None,
         }
     }
 
@@ -100,18 +97,8 @@ impl Judge {
         }
     }
 
-    /// The same for the node's own care for its leases.
-    pub fn hear_care(&mut self, rows: &[u8]) {
-        self.care.get_or_insert_default().add(&Bytes::copy_from_slice(rows), &self.scope);
-    }
-
     /// Judges a write with these effects, and all that it rests on. Gives nothing if it must wait.
-    pub fn consider(
-        &mut self,
-        rows: &[u8],
-        catalog: &Arc<Catalog>,
-        may_use_leases: impl Fn() -> bool,
-    ) -> Result<Option<Pass>> {
+    pub fn consider(&mut self, rows: &[u8], catalog: &Arc<Catalog>) -> Result<Option<Pass>> {
         if self.is_behind {
             return Ok(None);
         }
@@ -125,17 +112,10 @@ impl Judge {
             let mut needs = Needs::default();
             needs.due.quick = narrows;
             if scope.weigh(rows, source, &mut needs)? && self.has_room_for(&needs) {
-                if !(scope.weigh_news(&self.news, &mut needs)? && self.has_room_for(&needs)) {
-                    is_behind = narrows || self.narrower.is_none();
-                    continue;
+                if scope.weigh_news(&self.news, &mut needs)? && self.has_room_for(&needs) {
+                    return Ok(Some(Pass::Rounds { needs, narrows }));
                 }
-                // A round's view would hold it.
-                let care = self.care.as_ref().filter(|_| !needs.due.is_empty() || may_use_leases());
-                if care.map_or(Ok(true), |it| scope.weigh_news(it, &mut needs))?
-                    && self.has_room_for(&needs)
-                {
-                    return Ok(Some(Pass::Rounds { needs, narrows, takes_care: care.is_some() }));
-                }
+                is_behind = narrows || self.narrower.is_none();
             }
         }
         self.is_behind = is_behind;
@@ -150,10 +130,7 @@ impl Judge {
     }
 
     /// Nothing may have changed since the pass was [considered](Self::consider).
-    pub fn grant(&mut self, needs: Needs, narrows: bool, takes_care: bool) {
-        if takes_care {
-            self.care = None;
-        }
+    pub fn grant(&mut self, needs: Needs, narrows: bool) {
         if narrows {
             self.narrow();
         }
@@ -177,11 +154,11 @@ impl Judge {
     /// Call it before a round opens its view, which then answers for these.
     pub fn take_news(&mut self) -> News {
         self.is_behind = false;
-        std::mem::take(&mut self.news).and(self.care.take().unwrap_or_default())
+        std::mem::take(&mut self.news)
     }
 
     pub fn news(&self) -> News {
-        self.news.clone().and(self.care.clone().unwrap_or_default())
+        self.news.clone()
     }
 
     /// Has the quick statements run again in every further round, and says whether that is a change.
@@ -225,19 +202,6 @@ impl Judge {
         self.due = (!is_last && !due.is_empty()).then(Due::default);
         due
     }
-}
-
-/// Whether it may read or write what the care for leases changes.
-pub(super) fn may_use_leases(request: &Request, schema: &Schema) -> bool {
-    let is_tended = |name: &String| {
-        schema
-            .catalog()
-            .table(name)
-            .is_some_and(|it| it.is_for_leases() || it.lease_column().is_some())
-    };
-    request.sql().any(|sql| {
-        schema.routing().footprint(sql).map_or(true, |it| it.tables.iter().any(is_tended))
-    })
 }
 
 /// Whether these are effects of the node's own care for its leases.

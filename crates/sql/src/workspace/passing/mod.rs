@@ -13,7 +13,6 @@
 //!
 //! A lease must end on time, whatever a slow write has read. So the node's own care for its leases never
 //! waits. If it cannot pass, it counts as a peer's transaction, like that for any other holder's leases.
-//! But a passer rests on it only if it uses a table of leases or a leased one, or needs a round.
 
 mod access;
 mod holds;
@@ -42,13 +41,13 @@ use parking_lot::Mutex;
 pub(crate) use self::access::Access;
 use self::access::Columns;
 pub use self::holds::{Hold, Holds};
-use self::judge::{Judge, Pass, is_care_of_leases, may_use_leases};
+use self::judge::{Judge, Pass, is_care_of_leases};
 use self::plan::Plan;
 pub(crate) use self::restrict::replay;
 pub use self::slow::{ShadowMaker, SlowWrite};
 pub use self::splice::Amended;
 pub(crate) use self::splice::key_hashes;
-use crate::{Error, Request, Result, SCHEMA_CHANGED, Schema, timed_out};
+use crate::{Error, Result, SCHEMA_CHANGED, timed_out};
 
 /// Past this many rows to do again, which take about 30 MB, passers wait.
 const MAX_TO_REDO: usize = 100_000;
@@ -148,13 +147,7 @@ impl Passings {
     }
 
     /// Fails with [`Error::Blocked`] unless a write with these effects, on this schema, may pass them all.
-    /// Without its `request`, it may have read anything.
-    pub fn admit(
-        &self,
-        rows: &[u8],
-        request: Option<(&Request, &Schema)>,
-        catalog: &Arc<Catalog>,
-    ) -> Result<()> {
+    pub fn admit(&self, rows: &[u8], catalog: &Arc<Catalog>) -> Result<()> {
         if self.is_empty() {
             return Ok(());
         }
@@ -162,18 +155,15 @@ impl Passings {
             (Vec::from_iter(self.0.iter().map(|it| it.0.lock())), vec![]);
         for phase in &mut phases {
             let Some(judge) = phase.judge() else { continue };
-            let uses_leases = || request.is_none_or(|(it, schema)| may_use_leases(it, schema));
-            match judge.consider(rows, catalog, uses_leases)? {
+            match judge.consider(rows, catalog)? {
                 None if !is_care_of_leases(rows, catalog)? => return Err(Error::Blocked),
                 pass => passes.push((pass, phase)),
             }
         }
         for (pass, phase) in passes {
             match (pass, phase.judge()) {
-                (Some(Pass::Rounds { needs, narrows, takes_care }), Some(judge)) => {
-                    judge.grant(needs, narrows, takes_care)
-                }
-                (None, Some(judge)) => judge.hear_care(rows),
+                (Some(Pass::Rounds { needs, narrows }), Some(judge)) => judge.grant(needs, narrows),
+                (None, Some(judge)) => judge.hear(Some(&Bytes::copy_from_slice(rows))),
                 _ => **phase = Phase::Planning,
             }
         }

@@ -41,11 +41,6 @@ impl News {
         !self.is_lost
     }
 
-    pub fn and(mut self, other: Self) -> Self {
-        self.rows.extend(other.rows);
-        Self { bytes: self.bytes + other.bytes, is_lost: self.is_lost || other.is_lost, ..self }
-    }
-
     /// Gives nothing if they are not all known.
     pub fn rows(&self) -> Option<&[Bytes]> {
         (!self.is_lost).then_some(&self.rows)

@@ -171,25 +171,28 @@ fn a_restart_that_waits_for_voters_shows_the_claims_that_they_have_only_saved() 
 
 #[test]
 fn voters_that_restart_again_while_they_await_saved_claims_still_vouch_for_each_other() {
-    for pause in 1..=12 {
-        play_waiting_for_voters(5, |world| {
-            time_claim(world, 0)?;
-            world.run(2 * SECOND)?;
-            let first = leader(world, 0);
-            world.loses = Some(|message| !matches!(message, Message::Term { .. }));
-            let ticket = world.claim(first, true).unwrap();
-            world.just_until(|world| world.answer_to(ticket).is_some())?;
-            world.kill(first);
-            world.loses = None;
-            let others = || (0..5).filter(move |host| *host != first);
-            for _ in 0..2 {
-                others().for_each(|host| world.kill(host));
-                others().for_each(|host| world.boot(host));
-                world.run(pause * SECOND / 4)?;
-            }
-            world.just_until(|world| others().all(|host| world.answers(host)))
-        });
-    }
+    play_waiting_for_voters(5, |world| {
+        time_claim(world, 0)?;
+        world.run(2 * SECOND)?;
+        let first = leader(world, 0);
+        world.loses = Some(|message| !matches!(message, Message::Term { .. }));
+        let ticket = world.claim(first, true).unwrap();
+        world.just_until(|world| world.answer_to(ticket).is_some())?;
+        world.kill(first);
+        let others = || (0..5).filter(move |host| *host != first);
+        let restart = |world: &mut World| {
+            others().for_each(|host| world.kill(host));
+            others().for_each(|host| world.boot(host));
+        };
+        // So nothing decides the claim.
+        world.loses = Some(|message| matches!(message, Message::Term { .. }));
+        restart(world);
+        world.run(10 * SECOND)?;
+        assert!(others().all(|host| !world.answers(host)));
+        world.loses = None;
+        restart(world);
+        world.just_until(|world| others().all(|host| world.answers(host)))
+    });
 }
 
 #[test]

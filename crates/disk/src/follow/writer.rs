@@ -159,7 +159,8 @@ impl<'a> Writer<'a> {
             replica.setbacks = self.inner.discarded.lock().as_ref().map_or(0, |it| it.1);
         } else {
             self.forget_discarded()?;
-            if self.mark.is_reached_by(replica.count()) == Some(false) {
+            // A new copy has not been shown yet, and the mark is still the last one's.
+            if !UNPROVEN.is_in(dir) && self.mark.is_reached_by(replica.count()) == Some(false) {
                 replica.setbacks += 1;
                 self.warn_of_forgetting(replica.setbacks);
             }

@@ -90,3 +90,22 @@ fn it_counts_a_setback_if_its_files_open_but_lack_what_it_has_shown() {
     assert_eq!((follower.count(), &super::following(&follower)["setbacks"]), (2, &1.into()));
     assert!(follower.status()["warnings"].to_string().contains("may have gone back"));
 }
+
+#[test]
+fn a_new_copy_that_has_not_been_shown_counts_no_setback_at_a_restart() {
+    let site = Site::up(3, 1);
+    let (follower, dir) = (site.at("f0"), site.node("f0").unwrap().dir);
+    site.await_followers(&site.at("n0").write("INSERT INTO items VALUES (1, 'only')").token());
+    site.stop("f0").and_then(|_| site.kill("n1,n2")).unwrap();
+    eventually("it is stale", || site.at("n0").get("/v1/health?max_stale=1").status == 503);
+    std::fs::remove_file(site.file("f0")).unwrap();
+    site.launch("f0");
+    eventually("it has a new copy", || {
+        dir.join("outline").exists() && !super::following(&follower)["upstream"].is_null()
+    });
+    site.stop("f0").unwrap();
+    site.launch("f0");
+    site.start("n1,n2").unwrap();
+    follower.await_health();
+    assert_eq!(super::following(&follower)["setbacks"], 0);
+}

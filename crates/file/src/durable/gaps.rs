@@ -95,9 +95,11 @@ impl Gaps {
         self.next_at = (self.seen + FIRST_GAP_BYTES).min(self.drain.limit());
     }
 
+    /// Past the limit the next attempt comes soon, since reads that overlap spoil some by chance.
     pub fn give_up(&mut self) {
-        let (later, limit) = (self.seen + self.seen / 4, self.drain.limit());
-        (self.tries, self.next_at) = (0, if self.seen < limit { later.min(limit) } else { later });
+        let (later, limit) = (|part| self.seen + self.seen / part, self.drain.limit());
+        let next_at = if self.seen < limit { later(4).min(limit) } else { later(16) };
+        (self.tries, self.next_at) = (0, next_at);
         self.drain.open();
     }
 
@@ -119,5 +121,24 @@ impl Checkpointer {
 impl Drop for Gaps {
     fn drop(&mut self) {
         self.drain.open();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn four_spoilt_gaps_take_the_log_little_past_its_limit() {
+        let (mut gaps, mut spoilt) = (Gaps::new(Arc::default()), 0);
+        gaps.drain.set_limit(100 << 20);
+        for mebibytes in 100..=130 {
+            gaps.is_waiting(u64::from(mebibytes) << 20);
+            spoilt += usize::from(gaps.on_held(mebibytes));
+            while gaps.is_open() {
+                gaps.on_held(mebibytes);
+            }
+        }
+        assert!(spoilt > 4, "{spoilt}");
     }
 }

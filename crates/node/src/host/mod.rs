@@ -322,6 +322,7 @@ impl Host {
             engine.postpone_joining(rebuilding.fleet);
         }
         (self.prefix, self.member) = (None, Some(member));
+        self.node.forget_leases();
         let mut running = Running::new(engine, member, origin, run, (self.clock.clone(), saved));
         running.tell_the_time(self.clock.steady());
         self.running.insert(running).is_first_run = new_member;

@@ -65,6 +65,11 @@ impl Node {
         self.0.leases.holding.lock().as_mut().map(work).ok_or_else(not_read)
     }
 
+    /// Call it as a run begins. The last one's leases may be another member's.
+    pub(crate) fn forget_leases(&self) {
+        *self.0.leases.holding.lock() = None;
+    }
+
     pub(in crate::node) fn lease_count(&self) -> u64 {
         self.holding(|it| it.holder.count() as u64).unwrap_or(0)
     }
@@ -93,7 +98,7 @@ impl Node {
         last_reading: &mut Option<(Instant, u64)>,
     ) -> Pause {
         if !tables.has_leases {
-            *self.0.leases.holding.lock() = None;
+            self.forget_leases();
             return Pause::Idle;
         }
         let is_recent = |(at, of): (Instant, _)| of == tables.number && at.elapsed() < READING_GAP;
